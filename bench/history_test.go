@@ -53,7 +53,7 @@ func newYearFixture(b *testing.B) *yearFixture {
 			result, shift := &f.results[index][pair], chain.Price(random.IntN(100_000))
 			result.Price, result.Low, result.High = result.Price+shift, result.Low+shift, result.High+shift
 		}
-		roots[index] = chain.NewResultTree(genesis.Committee.Pairs, f.results[index]).Root()
+		roots[index] = chain.NewResultTree(chain.FormatVersion, genesis.Committee, f.results[index]).Root()
 	}
 	isCertified := map[uint64]bool{roundsPerYear: true}
 	for index := range queryCount {

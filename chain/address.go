@@ -38,5 +38,5 @@ func (r *AddressRecord) Verify() error {
 }
 
 func (r *AddressRecord) buildMessage() []byte {
-	return newMessage("address").fixed(r.PublicKey[:]).uint64(r.Sequence).text(r.Address)
+	return newMessage(GenesisFormatVersion, "address").fixed(r.PublicKey[:]).uint64(r.Sequence).text(r.Address)
 }

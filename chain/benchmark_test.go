@@ -18,7 +18,7 @@ func BenchmarkComputeResults(b *testing.B) {
 			random, weights, reveals := newRandom(6), make([]uint64, memberCount), make([]*chain.Reveal, memberCount)
 			for member := range reveals {
 				weights[member] = 1 + random.Uint64N(1000)
-				reveals[member] = &chain.Reveal{Member: member, Prices: make([]chain.Price, pairCount)}
+				reveals[member] = &chain.Reveal{Member: member, Report: chain.NewReport(pairCount)}
 				for pair := range pairCount {
 					switch percentile := random.IntN(100); {
 					case percentile == 0:
@@ -53,7 +53,7 @@ func runOperation(b *testing.B, name string, operation func() bool) {
 }
 
 func BenchmarkSignatures(b *testing.B) {
-	key, message := chaintest.NewKey(0), chain.Vote{Kind: chain.Finalize}.Message(chain.Hash{}, 2)
+	key, message := chaintest.NewKey(0), chain.Vote{Kind: chain.Finalize}.Message(chain.Scope{}, 2)
 	signature := key.Sign(message)
 	runOperation(b, "Ed25519Sign", func() bool { return key.Sign(message) == signature })
 	runOperation(b, "Ed25519Verify", func() bool { return verifier.Verify(key.PublicKey(), message, signature) })

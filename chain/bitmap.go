@@ -7,7 +7,7 @@ import (
 	"math/bits"
 )
 
-// Bitmap is a set of member indexes: member i is bit i%8 of byte i/8.
+// Bitmap is a set of member or pair indexes: index i is bit i%8 of byte i/8.
 // Methods that combine bitmaps require equal lengths.
 type Bitmap []byte
 
@@ -90,8 +90,8 @@ func (b Bitmap) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, b),
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (b *Bitmap) UnmarshalText(text []byte) error {
-	if len(text) > 2*MaxMembers/8 {
-		return fmt.Errorf("bitmap has %d hex digits, the limit is %d", len(text), 2*MaxMembers/8)
+	if len(text) > 2*MaxPairs/8 {
+		return fmt.Errorf("bitmap has %d hex digits, the limit is %d", len(text), 2*MaxPairs/8)
 	}
 	*b = make(Bitmap, len(text)/2)
 	return decodeHex("bitmap", *b, text)

@@ -18,7 +18,7 @@ func TestDecodeCommitteeRejectsAnInvalidDocument(t *testing.T) {
 
 func TestLargestValuesOfAReportAreValid(t *testing.T) {
 	tip := chaintest.NewBuilder(4, 1, genesisTimeMs).Tip
-	reveal := &chain.Reveal{Prices: []chain.Price{chain.MaxPrice}}
+	reveal := &chain.Reveal{Report: chain.NewExactReport([]chain.Price{chain.MaxPrice})}
 	for index := range byte(chain.MaxApprovals) {
 		reveal.Approvals = append(reveal.Approvals, chain.Hash{index + 1})
 	}
@@ -30,12 +30,12 @@ func TestEvidenceNeedsExactlyOneConflictOfItsMember(t *testing.T) {
 	tip := chaintest.NewBuilder(4, 1, genesisTimeMs).Tip
 	signCommit := func(member int, round uint64) chain.Commit {
 		commit := chain.Commit{Member: member, Round: round}
-		commit.Signature = chaintest.NewKey(member).Sign(commit.Message(tip.Header.NetworkID, tip.Committee.Hash(), 1))
+		commit.Signature = chaintest.NewKey(member).Sign(commit.Message(tip.Scope(), 1))
 		return commit
 	}
 	var votes []chain.SignedVote
 	for _, vote := range []chain.Vote{{Kind: chain.Nullify}, {Kind: chain.Finalize, BlockHash: chain.Hash{1}}} {
-		votes = append(votes, chain.SignedVote{Vote: vote, Signature: signAggregate(vote.Message(tip.Header.NetworkID, 1), 0)})
+		votes = append(votes, chain.SignedVote{Vote: vote, Signature: signAggregate(vote.Message(tip.Scope(), 1), 0)})
 	}
 	verify := func(commits []chain.Commit, votes []chain.SignedVote) error {
 		return (&chain.Evidence{CommitteeHash: tip.Committee.Hash(), Height: 1, Commits: commits, Votes: votes}).Verify(verifier,

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// Hash is a SHA-256 digest.
+// Hash is a SHA-256 or Keccak-256 digest, or another word of a Merkle path.
 type Hash [32]byte
 
 // Salt hides a report inside its commit.

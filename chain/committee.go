@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -12,19 +13,15 @@ import (
 
 // Limits of a committee document.
 const (
-	// ProtocolVersion is the only one that a committee document may name. The peer protocol has its own version.
-	ProtocolVersion = 1
+	// ProtocolVersion is the version of every new committee document. The peer protocol has its own version.
+	ProtocolVersion = FormatVersion
 	MinMembers      = 4
 	MaxMembers      = 4096
-	MaxPairs        = 16384
 	// MaxTotalWeight keeps 3 * weight within uint64, and every weight exact as a JSON number.
 	MaxTotalWeight = 1<<53 - 1
 )
 
-var (
-	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
-	pairPattern = regexp.MustCompile(`^[A-Z0-9]{1,20}-[A-Z0-9]{1,20}$`)
-)
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // Member is one validator of a committee.
 type Member struct {
@@ -44,6 +41,13 @@ type CommitteeDocument struct {
 	ExpiryRound uint64   `json:"expiry_round"`
 	Members     []Member `json:"members"`
 	Pairs       []string `json:"pairs"`
+	// PairIDs and TolerancesBps have one entry per pair. Version 1 has neither them nor the fields below.
+	PairIDs       []uint16 `json:"pair_ids,omitempty"`
+	TolerancesBps []uint16 `json:"tolerances_bps,omitempty"`
+	// FormerPairs are in the order of their delisting.
+	FormerPairs []FormerPair `json:"former_pairs,omitempty"`
+	// BLSKeySum is the sum of the members' keys, from which a contract subtracts those that have not signed.
+	BLSKeySum BLSPublicKey `json:"bls_key_sum,omitzero"`
 }
 
 // Committee is a validated, immutable document with its derived values.
@@ -54,6 +58,7 @@ type Committee struct {
 	totalWeight uint64
 	memberIndex map[MemberKey]int
 	pairIndex   map[string]int
+	formerPairs map[string]*FormerPair
 	blsKeys     func() []*blst.P2Affine
 }
 
@@ -65,22 +70,32 @@ func CheckName(name string) error {
 	return nil
 }
 
-// NormalizePair returns the canonical spelling of a pair: "btc/usd" becomes "BTC-USD".
-func NormalizePair(pair string) (string, error) {
-	normalized := strings.ReplaceAll(strings.ToUpper(strings.TrimSpace(pair)), "/", "-")
-	if !pairPattern.MatchString(normalized) {
-		return "", fmt.Errorf("pair %.50q is not BASE-QUOTE with 1 to 20 letters or digits each", pair)
+// NewCommittee validates document and normalizes its pairs. For version 2 it computes BLSKeySum, and supplies consecutive
+// PairIDs and default TolerancesBps if those are nil. It does not check proofs of possession: call VerifyKeys on a document
+// whose hash is in no certified header.
+func NewCommittee(document CommitteeDocument) (*Committee, error) {
+	if document.ProtocolVersion == ProtocolVersion {
+		if document.PairIDs == nil {
+			for index := range document.Pairs {
+				document.PairIDs = append(document.PairIDs, uint16(index))
+			}
+		}
+		if document.TolerancesBps == nil {
+			document.TolerancesBps = slices.Repeat([]uint16{DefaultToleranceBps}, len(document.Pairs))
+		}
+		document.BLSKeySum = sumBLSKeys(document.decodeBLSKeys())
 	}
-	return normalized, nil
+	return validateCommittee(document)
 }
 
-// NewCommittee validates document and normalizes its pairs. It does not check proofs of
-// possession: call VerifyKeys on a document whose hash is in no certified header.
-func NewCommittee(document CommitteeDocument) (*Committee, error) {
-	if document.ProtocolVersion != ProtocolVersion {
-		return nil, fmt.Errorf("protocol_version is %d, this release supports %d", document.ProtocolVersion, ProtocolVersion)
+// validateCommittee is NewCommittee for a complete document. It does no curve arithmetic.
+func validateCommittee(document CommitteeDocument) (*Committee, error) {
+	if err := checkVersion("protocol_version", document.ProtocolVersion); err != nil {
+		return nil, err
 	}
 	document.Members, document.Pairs = slices.Clone(document.Members), slices.Clone(document.Pairs)
+	document.PairIDs, document.TolerancesBps = slices.Clone(document.PairIDs), slices.Clone(document.TolerancesBps)
+	document.FormerPairs = append([]FormerPair(nil), document.FormerPairs...)
 	c := &Committee{CommitteeDocument: document}
 	if err := c.indexMembers(); err != nil {
 		return nil, err
@@ -88,7 +103,14 @@ func NewCommittee(document CommitteeDocument) (*Committee, error) {
 	if err := c.indexPairs(); err != nil {
 		return nil, err
 	}
-	c.hash = c.encode(newMessage("committee")).hash()
+	if c.ProtocolVersion != Format1 {
+		if err := c.checkListings(); err != nil {
+			return nil, err
+		}
+	} else if c.PairIDs != nil || c.TolerancesBps != nil || c.FormerPairs != nil || c.BLSKeySum != (BLSPublicKey{}) {
+		return nil, errors.New("protocol_version 1 has no pair_ids, tolerances_bps, former_pairs or bls_key_sum")
+	}
+	c.hash = c.computeHash()
 	c.blsKeys = sync.OnceValue(c.decodeBLSKeys)
 	return c, nil
 }
@@ -131,24 +153,6 @@ func (c *Committee) indexMembers() error {
 	return nil
 }
 
-func (c *Committee) indexPairs() error {
-	if len(c.Pairs) == 0 || len(c.Pairs) > MaxPairs {
-		return fmt.Errorf("committee has %d pairs, expected 1 to %d", len(c.Pairs), MaxPairs)
-	}
-	c.pairIndex = make(map[string]int, len(c.Pairs))
-	for index := range c.Pairs {
-		pair, err := NormalizePair(c.Pairs[index])
-		if err != nil {
-			return fmt.Errorf("pairs[%d]: %w", index, err)
-		}
-		if _, isDuplicate := c.pairIndex[pair]; isDuplicate {
-			return fmt.Errorf("pairs[%d]: %s is a duplicate", index, pair)
-		}
-		c.Pairs[index], c.pairIndex[pair] = pair, index
-	}
-	return nil
-}
-
 // Hash identifies the document.
 func (c *Committee) Hash() Hash { return c.hash }
 
@@ -181,71 +185,4 @@ func (c *Committee) FindMember(key MemberKey) int {
 		return index
 	}
 	return -1
-}
-
-// FindPair returns the index of a normalized pair, or -1.
-func (c *Committee) FindPair(pair string) int {
-	if index, ok := c.pairIndex[pair]; ok {
-		return index
-	}
-	return -1
-}
-
-// UnmarshalJSON decodes a document, rejects unknown keys, and validates it as NewCommittee does.
-func (c *Committee) UnmarshalJSON(data []byte) error {
-	var document CommitteeDocument
-	if err := UnmarshalStrict(data, &document); err != nil {
-		return err
-	}
-	committee, err := NewCommittee(document)
-	if err == nil {
-		*c = *committee
-	}
-	return err
-}
-
-// Encode returns the canonical encoding.
-func (c *Committee) Encode() []byte { return c.encode(nil) }
-
-// DecodeCommittee decodes and validates the output of Committee.Encode.
-func DecodeCommittee(data []byte) (*Committee, error) {
-	document, err := decodeAll("committee", data, (*CommitteeDocument).decode)
-	if err != nil {
-		return nil, err
-	}
-	committee, err := NewCommittee(*document)
-	if err == nil && !slices.Equal(committee.Pairs, document.Pairs) {
-		return nil, fmt.Errorf("decode committee %s: pairs are not in canonical spelling", committee.hash)
-	}
-	return committee, err
-}
-
-func (c *CommitteeDocument) encode(e encoder) encoder {
-	e = e.uint16(int(c.ProtocolVersion)).fixed(c.PreviousHash[:]).uint64(c.ExpiryRound).uint16(len(c.Members))
-	for _, m := range c.Members {
-		e = e.text(m.Name).uint64(m.Weight).fixed(m.PublicKey[:]).fixed(m.BLSPublicKey[:]).fixed(m.ProofOfPossession[:])
-	}
-	e = e.uint16(len(c.Pairs))
-	for _, pair := range c.Pairs {
-		e = e.text(pair)
-	}
-	return e
-}
-
-func (c *CommitteeDocument) decode(d *decoder) {
-	c.ProtocolVersion = uint16(d.uint16())
-	d.fixed(c.PreviousHash[:])
-	c.ExpiryRound = d.uint64()
-	c.Members = make([]Member, d.count(len(BLSPublicKey{})))
-	for index := range c.Members {
-		m := &c.Members[index]
-		m.Name, m.Weight = d.text(), d.uint64()
-		d.fixed(m.PublicKey[:])
-		d.fixed(m.BLSPublicKey[:])
-		d.fixed(m.ProofOfPossession[:])
-	}
-	c.Pairs = make([]string, d.count(2))
-	for index := range c.Pairs {
-		c.Pairs[index] = d.text()
-	}
 }

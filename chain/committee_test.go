@@ -162,12 +162,11 @@ func TestGenesisSchedule(t *testing.T) {
 	require.True(t, genesis.IsStale(6000, 8501))
 	require.Positive(t, (&chain.Genesis{GenesisTimeMs: 1 << 48, PeriodMs: chain.MaxPeriodMs}).SampleTimeMs(chain.MaxRound))
 
-	document := newKeylessDocument(newEqualWeights(4), 1)
-	document.PreviousHash, document.ExpiryRound = chain.Hash{1}, 5
-	committee := must(chain.NewCommittee(document))
-	require.NoError(t, genesis.CheckApproval(committee, chain.Hash{1}, 2))
-	require.ErrorContains(t, genesis.CheckApproval(committee, chain.Hash{1}, 3), "expired")
-	require.ErrorContains(t, genesis.CheckApproval(committee, chain.Hash{2}, 2), "stale")
+	current := newKeylessCommittee(newEqualWeights(4), 1)
+	committee := must(chain.NewCommittee(current.NewSuccessor(current.Members, current.Pairs, 5)))
+	require.NoError(t, genesis.CheckApproval(committee, current, 2))
+	require.ErrorContains(t, genesis.CheckApproval(committee, current, 3), "expired")
+	require.ErrorContains(t, genesis.CheckApproval(committee, committee, 2), "stale")
 }
 
 func TestAddressRecordValidation(t *testing.T) {

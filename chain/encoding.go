@@ -6,17 +6,39 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 )
 
-// FormatVersion is the version of every hashed, signed and encoded format of this package.
-const FormatVersion = 1
+const (
+	// FormatVersion is the format in which validators sign.
+	FormatVersion = 2
+	// Format1 is the format of stored history before the switch to FormatVersion.
+	Format1 = 1
+	// GenesisFormatVersion is the format of the genesis file and header, of keys and of address records.
+	GenesisFormatVersion = Format1
+)
+
+// ErrUnsupportedFormat is wrapped by the errors for data of a format that is newer than this release.
+var ErrUnsupportedFormat = errors.New("unsupported format: upgrade this program")
+
+// checkVersion returns an error unless this release reads version, the value of the field name.
+func checkVersion(name string, version uint16) error {
+	switch {
+	case version > FormatVersion:
+		return fmt.Errorf("%s is %d, this release reads up to %d: %w", name, version, FormatVersion, ErrUnsupportedFormat)
+	case version < Format1:
+		return fmt.Errorf("%s is %d, expected %d to %d", name, version, Format1, FormatVersion)
+	default:
+		return nil
+	}
+}
 
 // encoder appends canonical fields: big-endian integers, and byte strings after a 16-bit length.
 type encoder []byte
 
 // newMessage starts a hashed or signed message with its versioned domain tag.
-func newMessage(domain string) encoder {
-	return make(encoder, 0, 256).text("pico-oracle/v1/" + domain)
+func newMessage(version uint16, domain string) encoder {
+	return make(encoder, 0, 256).text("pico-oracle/v" + strconv.Itoa(int(version)) + "/" + domain)
 }
 
 func (e encoder) uint8(value uint8) encoder   { return append(e, value) }
@@ -28,6 +50,14 @@ func (e encoder) fixed(value []byte) encoder  { return append(e, value...) }
 func (e encoder) bytes(value []byte) encoder  { return e.uint16(len(value)).fixed(value) }
 func (e encoder) text(value string) encoder   { return append(e.uint16(len(value)), value...) }
 func (e encoder) hash() Hash                  { return sha256.Sum256(e) }
+
+func (e encoder) hashes(values []Hash) encoder {
+	e = e.uint16(len(values))
+	for index := range values {
+		e = e.fixed(values[index][:])
+	}
+	return e
+}
 
 // decoder reads what encoder wrote. After the first error every read returns zero.
 type decoder struct {
@@ -81,10 +111,21 @@ func (d *decoder) count(minItemSize int) int {
 	return count
 }
 
-func (d *decoder) expectVersion() {
-	if version := d.uint16(); version != FormatVersion {
-		d.fail(fmt.Errorf("format version is %d, expected %d", version, FormatVersion))
+func (d *decoder) hashes() []Hash {
+	values := make([]Hash, d.count(len(Hash{})))
+	for index := range values {
+		d.fixed(values[index][:])
 	}
+	return values
+}
+
+// version reads the field name, and fails unless this release reads that version.
+func (d *decoder) version(name string) uint16 {
+	version := uint16(d.uint16())
+	if err := checkVersion(name, version); err != nil {
+		d.fail(err)
+	}
+	return version
 }
 
 // decodeAll decodes exactly one value from data.

@@ -90,16 +90,19 @@ func signAggregate(message []byte, members ...int) chain.BLSSignature {
 
 // signCertificate certifies header with members whose test IDs equal their indexes.
 func signCertificate(header *chain.Header, kind chain.VoteKind, view uint32, members ...int) chain.Certificate {
-	message := chain.Vote{Kind: kind, View: view, BlockHash: header.Hash()}.Message(header.NetworkID, header.Height)
+	message := chain.Vote{Kind: kind, View: view, BlockHash: header.Hash()}.Message(header.Scope(), header.Height)
 	return chain.Certificate{Kind: kind, View: view, Signature: signAggregate(message, members...),
 		Signers: newBitmap(8*len(header.Sealed), members...)}
 }
 
-// computeResult returns the result of a single pair, for which member i reports prices[i].
+// computeResult returns the median, low, high and counted weight of a single pair, for which member i reports prices[i].
 func computeResult(weights []uint64, prices []chain.Price) chain.Result {
 	reveals := make([]*chain.Reveal, len(prices))
 	for member, price := range prices {
-		reveals[member] = &chain.Reveal{Member: member, Prices: []chain.Price{price}}
+		reveals[member] = &chain.Reveal{Member: member, Report: chain.NewExactReport([]chain.Price{price})}
 	}
-	return chain.ComputeResults(newKeylessCommittee(weights, 1), reveals)[0]
+	document := newKeylessDocument(weights, 1)
+	document.ProtocolVersion = chain.Format1
+	tip := (&chain.Genesis{EpochRounds: 1, Committee: must(chain.NewCommittee(document))}).Tip()
+	return tip.ContinueFormat1().BuildRound(&chain.Seal{}, reveals).Results[0]
 }

@@ -18,8 +18,11 @@ func NewCertifiedHeader(round *Round) CertifiedHeader {
 	return CertifiedHeader{round.Header, round.Header.Hash(), round.Certificate}
 }
 
-// CheckHash checks the redundant hash field.
+// CheckHash checks the format version and the redundant hash field.
 func (h *CertifiedHeader) CheckHash() error {
+	if err := h.CheckFormat(); err != nil {
+		return err
+	}
 	if hash := h.Hash(); hash != h.HeaderHash {
 		return fmt.Errorf("round %d has hash %s, its header hashes to %s", h.Round, h.HeaderHash, hash)
 	}
@@ -28,7 +31,7 @@ func (h *CertifiedHeader) CheckHash() error {
 
 // CheckSameChain returns why no chain can hold both headers of one network, or nil. They may have
 // any heights, in either order. An error proves a fork if both certificates are valid, which the
-// caller verifies. Nil does not prove ancestry, unless the heights are equal or adjacent.
+// caller verifies, unless one Supersedes the other. Nil does not prove ancestry, unless the heights are equal or adjacent.
 func CheckSameChain(a, b *Header) error {
 	if a.Height > b.Height {
 		a, b = b, a
@@ -55,8 +58,8 @@ func CheckSameChain(a, b *Header) error {
 }
 
 // Retires reports whether h proves that its own committee, which later names, had handed over
-// before later. A pending handover happens in the first published round from ActivationRound-1 on.
+// before later. In format 1, a pending handover happens in the first published round from ActivationRound-1 on.
 func (h *Header) Retires(later *Header) bool {
-	isPendingDue := !h.PendingCommitteeHash.IsZero() && later.PreviousRound+1 >= h.ActivationRound
+	isPendingDue := later.FormatVersion == Format1 && !h.PendingCommitteeHash.IsZero() && later.PreviousRound+1 >= h.ActivationRound
 	return later.Round > h.Round && later.CommitteeHash == h.CommitteeHash && (h.IsHandover() || isPendingDue)
 }

@@ -44,7 +44,7 @@ func FuzzDecodeReveal(f *testing.F) {
 	vectors := loadVectors(f)
 	transcript := vectors.Rounds[1].Transcript
 	fuzzDecoder(f, transcript.Reveals[0].Encode(), chain.DecodeReveal, func(reveal *chain.Reveal) error {
-		return transcript.Seal.VerifyReveal(vectors.NetworkID, vectors.Genesis.Committee, reveal)
+		return transcript.Seal.VerifyReveal(vectors.Rounds[0].Header.Scope(), vectors.Genesis.Committee, reveal)
 	})
 }
 

@@ -53,8 +53,8 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 // Validate checks the parameters, the proofs of possession and the address signatures.
 func (g *Genesis) Validate() error {
 	switch {
-	case g.FormatVersion != FormatVersion:
-		return fmt.Errorf("format_version is %d, expected %d", g.FormatVersion, FormatVersion)
+	case g.FormatVersion != GenesisFormatVersion:
+		return fmt.Errorf("format_version is %d, expected %d", g.FormatVersion, GenesisFormatVersion)
 	case CheckName(g.NetworkName) != nil:
 		return fmt.Errorf("network_%w", CheckName(g.NetworkName))
 	case g.GenesisTimeMs <= 0 || g.GenesisTimeMs > maxGenesisTimeMs:
@@ -69,6 +69,8 @@ func (g *Genesis) Validate() error {
 		return errors.New("committee is missing")
 	case !g.Committee.PreviousHash.IsZero():
 		return fmt.Errorf("committee.previous_hash is %s, expected zeros at genesis", g.Committee.PreviousHash)
+	case len(g.Committee.FormerPairs) != 0:
+		return fmt.Errorf("committee.former_pairs has %d entries, expected none at genesis", len(g.Committee.FormerPairs))
 	}
 	for index := range g.Addresses {
 		if err := g.Addresses[index].Verify(); err != nil {
@@ -80,13 +82,13 @@ func (g *Genesis) Validate() error {
 
 // NetworkID hashes the parameters and the first committee.
 func (g *Genesis) NetworkID() Hash {
-	return newMessage("genesis").text(g.NetworkName).int64(g.GenesisTimeMs).int64(g.PeriodMs).
+	return newMessage(GenesisFormatVersion, "genesis").text(g.NetworkName).int64(g.GenesisTimeMs).int64(g.PeriodMs).
 		uint64(g.EpochRounds).int64(g.MaxClockSkewMs).fixed(g.Committee.hash[:]).hash()
 }
 
 // Header returns the header of height 0, the parent of the first round.
 func (g *Genesis) Header() *Header {
-	return &Header{FormatVersion: FormatVersion, NetworkID: g.NetworkID(), NextCommitteeHash: g.Committee.hash}
+	return &Header{FormatVersion: GenesisFormatVersion, NetworkID: g.NetworkID(), NextCommitteeHash: g.Committee.hash}
 }
 
 // Period returns the interval between rounds.
@@ -113,10 +115,15 @@ func (g *Genesis) ActivationRound(round uint64) uint64 {
 }
 
 // CheckApproval returns why a member of current must not approve document in round, or nil.
-func (g *Genesis) CheckApproval(document *Committee, current Hash, round uint64) error {
-	if document.PreviousHash != current {
-		return fmt.Errorf("document is stale: previous_hash is %s, the current committee is %s", document.PreviousHash, current)
+func (g *Genesis) CheckApproval(document, current *Committee, round uint64) error {
+	if err := current.CheckSuccessor(document); err != nil {
+		return err
 	}
+	return g.CheckExpiry(document, round)
+}
+
+// CheckExpiry returns an error if document, approved in round, would activate after its expiry_round.
+func (g *Genesis) CheckExpiry(document *Committee, round uint64) error {
 	if activationRound := g.ActivationRound(round); activationRound > document.ExpiryRound {
 		return fmt.Errorf("document has expired: expiry_round is %d, the earliest activation is in round %d", document.ExpiryRound,
 			activationRound)

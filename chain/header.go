@@ -30,10 +30,50 @@ type Header struct {
 	// that the unsealed weight could have saved from no_price.
 	Suspected   Bitmap `json:"suspected"`
 	ResultsRoot Hash   `json:"results_root"`
+	// Incarnation is the round number of the newest restart, or 0. Format 1 has neither it nor the fields below.
+	Incarnation uint64 `json:"incarnation,omitzero"`
+	// PreviousTimestampMs is the parent's timestamp, so that one header proves that it is the first after a given time.
+	PreviousTimestampMs int64 `json:"previous_timestamp_ms,omitzero"`
+	// HistoryRoot is the Merkle root of all earlier headers.
+	HistoryRoot Hash `json:"history_root,omitzero"`
 }
 
 // Hash identifies the header, and is the block hash that members sign.
-func (h *Header) Hash() Hash { return h.encode(newMessage("header")).hash() }
+// In format 2 it hashes a summary, which is all that a contract needs to verify prices.
+func (h *Header) Hash() Hash {
+	bodyHash := h.encode(newMessage(h.FormatVersion, "header")).hash()
+	if !h.hasFormat2Fields() {
+		return bodyHash
+	}
+	var flags uint8
+	if h.CountsAllSealed() {
+		flags |= countsAllSealedFlag
+	}
+	if h.IsHandover() {
+		flags |= handoverFlag
+	}
+	return newKeccak().hash(newMessage(h.FormatVersion, "header").uint64(h.Round).int64(h.TimestampMs).int64(h.PreviousTimestampMs).
+		uint8(flags).fixed(h.ResultsRoot[:]).fixed(bodyHash[:]))
+}
+
+// The flags of a header's summary.
+const (
+	countsAllSealedFlag = 1 << iota
+	handoverFlag
+)
+
+// hasFormat2Fields is also true for a header of format 1 to which JSON has added such a field, so that its hash changes.
+func (h *Header) hasFormat2Fields() bool {
+	return h.FormatVersion != Format1 || h.Incarnation != 0 || h.PreviousTimestampMs != 0 || !h.HistoryRoot.IsZero()
+}
+
+// Scope returns the scope of the round's commits and votes.
+func (h *Header) Scope() Scope {
+	return Scope{h.FormatVersion, h.NetworkID, h.CommitteeHash, h.Incarnation}
+}
+
+// CheckFormat returns an error unless this release reads the header's format. For a newer one it wraps ErrUnsupportedFormat.
+func (h *Header) CheckFormat() error { return checkVersion("format_version", h.FormatVersion) }
 
 // CountsAllSealed reports whether a view-0 notarization of h is final: the honest signers froze
 // every possible reveal, so the inclusion rule admits no other block at this height.
@@ -42,7 +82,10 @@ func (h *Header) CountsAllSealed() bool { return bytes.Equal(h.Counted, h.Sealed
 // Verify checks that certificate proves h final under committee on the given network. The
 // caller must have established that committee is active in h.Round.
 func (h *Header) Verify(networkID Hash, committee *Committee, certificate *Certificate) error {
-	claim, err := h.FinalityClaim(networkID, committee, certificate)
+	return h.verifyClaim(h.FinalityClaim(networkID, committee, certificate))
+}
+
+func (h *Header) verifyClaim(claim Claim, err error) error {
 	if err == nil && !(StandardVerifier{}).VerifyClaims(claim) {
 		return fmt.Errorf("certificate of round %d: %w", h.Round, ErrInvalidSignature)
 	}
@@ -51,19 +94,31 @@ func (h *Header) Verify(networkID Hash, committee *Committee, certificate *Certi
 
 // FinalityClaim checks that certificate is of a kind that proves h final, and returns the signature check that remains.
 func (h *Header) FinalityClaim(networkID Hash, committee *Committee, certificate *Certificate) (Claim, error) {
+	if err := h.checkScope(networkID, committee); err != nil {
+		return Claim{}, err
+	}
 	isFastFinal := certificate.Kind == Notarize && certificate.View == 0 && h.CountsAllSealed()
 	switch {
-	case h.FormatVersion != FormatVersion:
-		return Claim{}, fmt.Errorf("round %d has format_version %d, expected %d", h.Round, h.FormatVersion, FormatVersion)
-	case h.NetworkID != networkID:
-		return Claim{}, fmt.Errorf("round %d has network_id %s, expected %s", h.Round, h.NetworkID, networkID)
-	case h.CommitteeHash != committee.hash:
-		return Claim{}, fmt.Errorf("round %d has committee_hash %s, expected %s", h.Round, h.CommitteeHash, committee.hash)
+	case certificate.Kind == Restart:
+		return Claim{}, fmt.Errorf("round %d: %w", h.Round, ErrUncertified)
 	case certificate.Kind != Finalize && !isFastFinal:
 		return Claim{},
 			fmt.Errorf("round %d has a %s certificate of view %d, which is not final", h.Round, certificate.Kind, certificate.View)
 	}
-	return certificate.Claim(committee, networkID, h.Height, h.Hash())
+	return certificate.Claim(committee, h.Scope(), h.Height, h.Hash())
+}
+
+func (h *Header) checkScope(networkID Hash, committee *Committee) error {
+	switch {
+	case h.CheckFormat() != nil:
+		return fmt.Errorf("round %d: %w", h.Round, h.CheckFormat())
+	case h.NetworkID != networkID:
+		return fmt.Errorf("round %d has network_id %s, expected %s", h.Round, h.NetworkID, networkID)
+	case h.CommitteeHash != committee.hash:
+		return fmt.Errorf("round %d has committee_hash %s, expected %s", h.Round, h.CommitteeHash, committee.hash)
+	default:
+		return nil
+	}
 }
 
 // CheckParent checks that h directly follows parent under the committee that parent names.
@@ -74,19 +129,28 @@ func (h *Header) CheckParent(parent *Header) error {
 	if h.CommitteeHash != parent.NextCommitteeHash {
 		return fmt.Errorf("round %d has committee_hash %s, its parent names %s", h.Round, h.CommitteeHash, parent.NextCommitteeHash)
 	}
+	if h.FormatVersion < parent.FormatVersion {
+		return fmt.Errorf("round %d has format_version %d, its parent has %d", h.Round, h.FormatVersion, parent.FormatVersion)
+	}
+	if h.Incarnation > h.Round || h.Incarnation != parent.Incarnation && !h.FollowsRestart() {
+		return fmt.Errorf("round %d has incarnation %d, its parent has %d", h.Round, h.Incarnation, parent.Incarnation)
+	}
 	return nil
 }
 
 func (h *Header) encode(e encoder) encoder {
-	return e.uint16(int(h.FormatVersion)).fixed(h.NetworkID[:]).uint64(h.Height).uint64(h.Round).
+	e = e.uint16(int(h.FormatVersion)).fixed(h.NetworkID[:]).uint64(h.Height).uint64(h.Round).
 		uint64(h.PreviousRound).fixed(h.PreviousHash[:]).int64(h.TimestampMs).
 		fixed(h.CommitteeHash[:]).fixed(h.NextCommitteeHash[:]).fixed(h.PendingCommitteeHash[:]).uint64(h.ActivationRound).
 		fixed(h.SealHash[:]).bytes(h.Sealed).bytes(h.Counted).bytes(h.Suspected).fixed(h.ResultsRoot[:])
+	if h.hasFormat2Fields() {
+		e = e.uint64(h.Incarnation).int64(h.PreviousTimestampMs).fixed(h.HistoryRoot[:])
+	}
+	return e
 }
 
 func (h *Header) decode(d *decoder) {
-	d.expectVersion()
-	h.FormatVersion = FormatVersion
+	h.FormatVersion = d.version("format version")
 	d.fixed(h.NetworkID[:])
 	h.Height, h.Round, h.PreviousRound = d.uint64(), d.uint64(), d.uint64()
 	d.fixed(h.PreviousHash[:])
@@ -98,6 +162,10 @@ func (h *Header) decode(d *decoder) {
 	d.fixed(h.SealHash[:])
 	h.Sealed, h.Counted, h.Suspected = d.bytes(), d.bytes(), d.bytes()
 	d.fixed(h.ResultsRoot[:])
+	if h.FormatVersion != Format1 {
+		h.Incarnation, h.PreviousTimestampMs = d.uint64(), d.int64()
+		d.fixed(h.HistoryRoot[:])
+	}
 }
 
 // IsHandover reports whether another committee signs the next round.

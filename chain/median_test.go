@@ -152,7 +152,7 @@ func TestMedianIgnoresInputOrder(t *testing.T) {
 func TestAbstentionsAffectOnlyTheirPair(t *testing.T) {
 	reveals := make([]*chain.Reveal, 120)
 	for member := range reveals {
-		reveals[member] = &chain.Reveal{Member: member, Prices: make([]chain.Price, 4)}
+		reveals[member] = &chain.Reveal{Member: member, Report: chain.NewReport(4)}
 		for pair, reporterCount := range []int{0, 80, 81, 120} {
 			if member < reporterCount {
 				reveals[member].Prices[pair] = 7

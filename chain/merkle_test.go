@@ -28,7 +28,7 @@ func newResultTree(pairCount int) (*chain.Committee, []chain.Result, *chain.Resu
 	for index := 1; index < pairCount; index++ {
 		results[index] = chain.Result{Price: chain.Price(index + 1), Low: 1, High: chain.MaxPrice, CountedWeight: 4}
 	}
-	return committee, results, chain.NewResultTree(committee.Pairs, results)
+	return committee, results, chain.NewResultTree(chain.FormatVersion, committee, results)
 }
 
 func TestMerklePathsVerifyForAllSizes(t *testing.T) {

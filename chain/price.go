@@ -122,10 +122,16 @@ func encodePrice(mantissa, exponent int) Price {
 	return MinPrice + Price(exponent-minExponent)*codesPerDecade + Price(mantissa-minMantissa)
 }
 
+// split is the inverse of encodePrice.
+func (p Price) split() (mantissa uint64, exponent int) {
+	offset := uint32(p - MinPrice)
+	return uint64(minMantissa + offset%codesPerDecade), int(offset/codesPerDecade) + minExponent
+}
+
 // Decimal returns the exact value of a price other than NoPrice as mantissa * 10^exponent.
 func (p Price) Decimal() (mantissa uint32, exponent int) {
-	offset := uint32(p - MinPrice)
-	return minMantissa + offset%codesPerDecade, int(offset/codesPerDecade) + minExponent - (significantDigits - 1)
+	digits, leadingExponent := p.split()
+	return uint32(digits), leadingExponent - (significantDigits - 1)
 }
 
 // Float64 returns an approximation of the value, and NaN for NoPrice so that it cannot pass as 0.

@@ -1,134 +1,119 @@
 package chain
 
-import (
-	"math/bits"
-	"slices"
-)
-
-const (
-	bucketBits  = 6
-	bucketCount = 1 << bucketBits
-	// maxPassCount passes resolve all 32 bits of a price, whatever prices faulty members choose.
-	maxPassCount = (32 + bucketBits - 1) / bucketBits
-	// maxSortedCount is the size up to which sorting beats another pass.
-	maxSortedCount = 12
-)
-
-// quote packs price<<32 | reveal index, so that plain integers sort by price.
-type quote uint64
-
-func (q quote) getPrice() Price { return Price(q >> 32) }
-
-// quantile is the smallest price whose cumulative weight is at least weight.
-type quantile struct {
-	weight uint64
-	price  Price
+// aggregator computes results from the reveals of one round. Its slices are indexed by reveal.
+type aggregator struct {
+	selector
+	committee *Committee
+	reveals   []*Reveal
+	// estimates, lowerKeys, upperKeys and ages are the columns of one pair, with NoPrice for an abstention.
+	// A key orders a side's bounds from the narrowest to a missing one.
+	estimates, lowerKeys, upperKeys []Price
+	ages                            []Age
 }
 
-// selector finds weighted quantiles by radix selection. Its slices are indexed by reveal.
-type selector struct {
-	weights []uint64
-	// next links the quotes of one bucket. The zero quote, which has no price, ends a list.
-	next []quote
-}
-
-// quoteSet holds quotes with the bounds of their prices.
-type quoteSet struct {
-	quotes          []quote
-	lowest, highest Price
-}
-
-// ComputeResults returns each pair's result from valid reveals of distinct members.
+// ComputeResults returns each pair's result, without LastPricedRound, from valid reveals of distinct members.
 func ComputeResults(committee *Committee, reveals []*Reveal) []Result {
-	s := selector{weights: make([]uint64, len(reveals)), next: make([]quote, len(reveals))}
-	rows := make([][]Price, len(reveals))
-	for index, reveal := range reveals {
-		s.weights[index] = committee.Members[reveal.Member].Weight
-		rows[index] = reveal.Prices
-	}
-
-	thirdWeight := (committee.totalWeight + 2) / 3
+	a := newAggregator(committee, reveals)
 	results := make([]Result, len(committee.Pairs))
-	scratch := make([]quote, (1+maxPassCount)*len(reveals))
 	for pair := range results {
-		column, countedWeight := s.gatherColumn(rows, pair, scratch)
-		if !committee.IsQuorum(countedWeight) {
+		result, quorumLower, quorumUpper := a.computeMedian(pair)
+		if !result.IsPriced() {
+			results[pair].Reason = a.findReason(pair)
 			continue
 		}
-		quantiles := [...]quantile{{weight: thirdWeight}, {weight: computeMedianWeight(countedWeight)},
-			{weight: countedWeight - thirdWeight + 1}}
-		s.selectQuantiles(quantiles[:], column, 0)
-		results[pair] = Result{Low: quantiles[0].price, Price: quantiles[1].price, High: quantiles[2].price, CountedWeight: countedWeight}
+		result.Estimate, result.Bounds = result.Price, a.computeBounds(pair, result.Price, quorumLower, quorumUpper)
+		if result.PriceWithin(committee.ToleranceBps(pair), MaxFirmEvidenceAge) == NoPrice {
+			result = Result{Estimate: result.Estimate, Bounds: result.Bounds, Reason: TooUncertain}
+		}
+		results[pair] = result
 	}
 	return results
 }
 
-// gatherColumn stores the quotes of pair at the start of scratch.
-func (s *selector) gatherColumn(rows [][]Price, pair int, scratch []quote) (column quoteSet, countedWeight uint64) {
-	lowest, highest := MaxPrice, MinPrice
-	count := 0
-	for index, row := range rows {
-		if price := row[pair]; price != NoPrice {
-			scratch[count] = quote(price)<<32 | quote(index)
-			count++
-			countedWeight += s.weights[index]
-			lowest, highest = min(lowest, price), max(highest, price)
-		}
+func newAggregator(committee *Committee, reveals []*Reveal) *aggregator {
+	count := len(reveals)
+	weights := make([]uint64, count)
+	for index, reveal := range reveals {
+		weights[index] = committee.Members[reveal.Member].Weight
 	}
-	return quoteSet{scratch[:count], lowest, highest}, countedWeight
+	return &aggregator{selector: newSelector(weights), committee: committee, reveals: reveals,
+		estimates: make([]Price, count), lowerKeys: make([]Price, count), upperKeys: make([]Price, count), ages: make([]Age, count)}
 }
 
-// selectQuantiles fills in quantiles, which are in increasing order and lie within set. cumulative is the weight
-// of all lower quotes. The spare capacity of set.quotes is scratch space.
-func (s *selector) selectQuantiles(quantiles []quantile, set quoteSet, cumulative uint64) {
-	if len(set.quotes) <= maxSortedCount || set.lowest == set.highest {
-		s.selectBySorting(quantiles, set, cumulative)
-		return
+// computeMedian fills a.estimates, and returns Price, Low, High and CountedWeight, which are zero without a quorum of estimates.
+// A quorum's estimates are at least quorumLower, and a quorum's are at most quorumUpper.
+func (a *aggregator) computeMedian(pair int) (result Result, quorumLower, quorumUpper Price) {
+	for index, reveal := range a.reveals {
+		a.estimates[index] = reveal.Prices[pair]
 	}
-
-	shift := uint(max(0, bits.Len32(uint32(set.highest-set.lowest))-bucketBits)) % 32
-	var bucketWeights [bucketCount]uint64
-	var heads [bucketCount]quote
-	for _, q := range set.quotes {
-		bucket := (q.getPrice() - set.lowest) >> shift % bucketCount
-		bucketWeights[bucket] += s.weights[uint32(q)]
-		s.next[uint32(q)] = heads[bucket]
-		heads[bucket] = q
+	column, countedWeight := a.gatherColumn(a.estimates)
+	if !a.committee.IsQuorum(countedWeight) {
+		return Result{}, NoPrice, NoPrice
 	}
-
-	for bucket := 0; len(quantiles) > 0; bucket++ {
-		end := cumulative + bucketWeights[bucket]
-		count := 0
-		for count < len(quantiles) && end >= quantiles[count].weight {
-			count++
-		}
-		if count > 0 {
-			s.selectQuantiles(quantiles[:count], s.collectBucket(heads[bucket], set.quotes[len(set.quotes):]), cumulative)
-			quantiles = quantiles[count:]
-		}
-		cumulative = end
-	}
+	thirdWeight, quorumWeight := (a.committee.totalWeight+2)/3, a.committee.QuorumWeight()
+	q := [...]quantile{{weight: countedWeight - quorumWeight + 1}, {weight: thirdWeight}, {weight: computeMedianWeight(countedWeight)},
+		{weight: countedWeight - thirdWeight + 1}, {weight: quorumWeight}}
+	a.selectQuantiles(q[:], column, 0)
+	return Result{Low: q[1].price, Price: q[2].price, High: q[3].price, CountedWeight: countedWeight}, q[0].price, q[4].price
 }
 
-// collectBucket appends the list that starts at head to quotes.
-func (s *selector) collectBucket(head quote, quotes []quote) quoteSet {
-	lowest, highest := MaxPrice, MinPrice
-	for q := head; q != 0; q = s.next[uint32(q)] {
-		quotes = append(quotes, q)
-		lowest, highest = min(lowest, q.getPrice()), max(highest, q.getPrice())
+// computeBounds returns the narrowest bounds that over half of the committee's weight supports. It requires a quorum in a.estimates.
+// The threshold ignores the counted weight, so that leaving honest reveals out cannot narrow a bound. Each bound also
+// reaches the estimates of a quorum, so that a faulty third and a misled sixth cannot certify a frozen price.
+func (a *aggregator) computeBounds(pair int, median, quorumLower, quorumUpper Price) Bounds {
+	for index, estimate := range a.estimates {
+		a.lowerKeys[index], a.upperKeys[index] = NoPrice, NoPrice
+		if estimate != NoPrice {
+			bounds := a.reveals[index].Bounds[pair]
+			a.lowerKeys[index], a.upperKeys[index], a.ages[index] = ^bounds.LowerBound(estimate), bounds.UpperBound(estimate), bounds.Age
+			if a.upperKeys[index] == NoPrice {
+				a.upperKeys[index] = ^NoPrice
+			}
+		}
 	}
-	return quoteSet{quotes, lowest, highest}
+	lowerKey, lowerAge := a.findSupportedKey(a.lowerKeys)
+	upperKey, upperAge := a.findSupportedKey(a.upperKeys)
+	return Bounds{findLowerDistance(median, min(^lowerKey, quorumLower)), findUpperDistance(median, max(upperKey, quorumUpper)),
+		max(lowerAge, upperAge)}
 }
 
-func (s *selector) selectBySorting(quantiles []quantile, set quoteSet, cumulative uint64) {
-	if set.lowest != set.highest {
-		slices.Sort(set.quotes)
-	}
-	for _, q := range set.quotes {
-		cumulative += s.weights[uint32(q)]
-		for len(quantiles) > 0 && cumulative >= quantiles[0].weight {
-			quantiles[0].price = q.getPrice()
-			quantiles = quantiles[1:]
+// findSupportedKey returns the least key that a majority does not exceed, and the least age of a majority among those supporters.
+// Other reports do not date a bound: recent ones that contradict it would make it look recent.
+func (a *aggregator) findSupportedKey(keys []Price) (Price, Age) {
+	majority := [...]quantile{{weight: a.committee.totalWeight/2 + 1}}
+	column, _ := a.gatherColumn(keys)
+	a.selectQuantiles(majority[:], column, 0)
+
+	var ageWeights [int(UnknownAge) + 1]uint64
+	for index, key := range keys {
+		if key != NoPrice && key <= majority[0].price {
+			ageWeights[a.ages[index]] += a.weights[index]
 		}
+	}
+	var age Age
+	for cumulative := ageWeights[0]; cumulative < majority[0].weight; cumulative += ageWeights[age] {
+		age++
+	}
+	return majority[0].price, age
+}
+
+// findReason returns why pair lacks a quorum of estimates. A third of the weight includes an honest member.
+func (a *aggregator) findReason(pair int) Reason {
+	var abstainingWeight, closedWeight uint64
+	for index, reveal := range a.reveals {
+		if reveal.Prices[pair] == NoPrice {
+			abstainingWeight += a.weights[index]
+			if reveal.Closed.Has(pair) {
+				closedWeight += a.weights[index]
+			}
+		}
+	}
+	switch {
+	case a.committee.ReachesThird(closedWeight):
+		return MarketClosed
+	case a.committee.ReachesThird(abstainingWeight):
+		return NoSources
+	default:
+		return TooFewReveals
 	}
 }

@@ -1,31 +1,11 @@
 package chain
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 )
 
-const (
-	resultSize        = 3*4 + 8
-	batchGrowthFactor = 16
-)
-
-// Result is one pair's outcome. The zero value is `no_price`.
-type Result struct {
-	// Price is the lower weighted median. Low and High are the first values, from below and from
-	// above, whose cumulative weight reaches W/3.
-	Price, Low, High Price
-	// CountedWeight is the weight of the counted reveals that priced the pair.
-	CountedWeight uint64
-}
-
-// IsPriced reports whether the pair has a price.
-func (r Result) IsPriced() bool { return r.Price != NoPrice }
-
-func (r Result) encode(e encoder) encoder {
-	return e.uint32(uint32(r.Price)).uint32(uint32(r.Low)).uint32(uint32(r.High)).uint64(r.CountedWeight)
-}
+const batchGrowthFactor = 16
 
 // Round is a published round. Nodes may hold different certificates for one header.
 type Round struct {
@@ -33,14 +13,28 @@ type Round struct {
 	Certificate Certificate
 	// Results are in the pair order of the header's committee.
 	Results []Result
+	// Frontier is that of Header.HistoryRoot, and nil in format 1. With it, one round suffices to build the next.
+	Frontier Frontier
 }
 
-// CheckResults checks the results against the header's Merkle root.
+// CheckResults checks the results and the frontier against the header's Merkle roots.
 func (r *Round) CheckResults(committee *Committee) error {
 	if len(r.Results) != len(committee.Pairs) {
 		return fmt.Errorf("round %d has %d results, expected %d", r.Header.Round, len(r.Results), len(committee.Pairs))
 	}
-	if NewResultTree(committee.Pairs, r.Results).Root() != r.Header.ResultsRoot {
+	for index, result := range r.Results {
+		if err := result.checkForm(r.Header.FormatVersion); err != nil {
+			return fmt.Errorf("%s does not match results_root of round %d: %w", committee.Pairs[index], r.Header.Round, err)
+		}
+	}
+	frontierSize := r.Header.HistorySize()
+	if r.Header.FormatVersion == Format1 {
+		frontierSize = 0
+	}
+	if !r.Frontier.Fits(frontierSize) || r.Frontier.Root() != r.Header.HistoryRoot {
+		return fmt.Errorf("history_frontier of round %d does not match history_root %s", r.Header.Round, r.Header.HistoryRoot)
+	}
+	if NewResultTree(r.Header.FormatVersion, committee, r.Results).Root() != r.Header.ResultsRoot {
 		return fmt.Errorf("results of round %d do not match results_root %s", r.Header.Round, r.Header.ResultsRoot)
 	}
 	return nil
@@ -55,7 +49,7 @@ func (r *Round) Verify(networkID Hash, committee *Committee) error {
 }
 
 // VerifyChain checks that rounds consecutively extend the trusted header parent, each with valid
-// results and a valid certificate. getCommittee returns the committee with a given hash.
+// results and a certificate that VerifyLink accepts. getCommittee returns the committee with a given hash.
 //
 // Anyone can build a chain that is valid but for its signatures. Batches therefore grow with the
 // verified prefix, which bounds the work that a forgery causes.
@@ -79,7 +73,7 @@ func verifyBatch(verifier Verifier, parent *Header, rounds []*Round, getCommitte
 		if err != nil {
 			return fmt.Errorf("committee of round %d: %w", round.Header.Round, err)
 		}
-		if claims[index], err = round.Header.FinalityClaim(parent.NetworkID, committee, &round.Certificate); err != nil {
+		if claims[index], err = round.Header.LinkClaim(parent.NetworkID, committee, &round.Certificate); err != nil {
 			return err
 		}
 		parent = &round.Header
@@ -97,24 +91,40 @@ func verifyBatch(verifier Verifier, parent *Header, rounds []*Round, getCommitte
 // Encode returns the canonical encoding, which starts with the header's format version.
 func (r *Round) Encode() []byte {
 	e := r.Certificate.encode(r.Header.encode(make(encoder, 0, 512))).uint16(len(r.Results))
-	e = slices.Grow(e, resultSize*len(r.Results))
+	e = slices.Grow(e, resultSize*len(r.Results)+2+len(Hash{})*len(r.Frontier))
+	if r.Header.FormatVersion == Format1 {
+		for _, result := range r.Results {
+			e = result.encodeFormat1(e)
+		}
+		return e
+	}
 	for _, result := range r.Results {
 		e = result.encode(e)
 	}
-	return e
+	return e.hashes(r.Frontier)
 }
 
 // DecodeRound decodes the output of Round.Encode. The result is not verified.
-func DecodeRound(data []byte) (*Round, error) {
-	return decodeAll("round", data, func(r *Round, d *decoder) {
-		r.Header.decode(d)
-		r.Certificate.decode(d)
-		r.Results = make([]Result, d.count(resultSize))
-		fields := d.take(resultSize * len(r.Results))
-		for index := range r.Results {
-			field, order := fields[resultSize*index:], binary.BigEndian
-			r.Results[index] = Result{Price(order.Uint32(field)), Price(order.Uint32(field[4:])), Price(order.Uint32(field[8:])),
-				order.Uint64(field[12:])}
-		}
-	})
+func DecodeRound(data []byte) (*Round, error) { return decodeAll("round", data, (*Round).decode) }
+
+func (r *Round) decode(d *decoder) {
+	r.Header.decode(d)
+	r.Certificate.decode(d)
+	if r.Header.FormatVersion == Format1 {
+		r.Results = decodeResults(d, format1ResultSize, decodeFormat1Result)
+		return
+	}
+	r.Results = decodeResults(d, resultSize, decodeResult)
+	if frontier := d.hashes(); len(frontier) > 0 {
+		r.Frontier = frontier
+	}
+}
+
+func decodeResults(d *decoder, size int, decode func([]byte) Result) []Result {
+	results := make([]Result, d.count(size))
+	fields := d.take(size * len(results))
+	for index := range results {
+		results[index] = decode(fields[size*index:])
+	}
+	return results
 }

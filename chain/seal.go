@@ -13,17 +13,16 @@ type Commit struct {
 }
 
 // Message returns the signed bytes for the seal at height.
-func (c *Commit) Message(networkID, committeeHash Hash, height uint64) []byte {
-	return newMessage("commit").fixed(networkID[:]).fixed(committeeHash[:]).uint64(height).
-		uint16(c.Member).uint64(c.Round).fixed(c.Digest[:])
+func (c *Commit) Message(scope Scope, height uint64) []byte {
+	return scope.newMessage("commit", height).uint16(c.Member).uint64(c.Round).fixed(c.Digest[:])
 }
 
 // Verify checks that a member of committee signed c for the seal at height.
-func (c *Commit) Verify(verifier Verifier, networkID Hash, committee *Committee, height uint64) error {
+func (c *Commit) Verify(verifier Verifier, scope Scope, committee *Committee, height uint64) error {
 	if c.Member < 0 || c.Member >= len(committee.Members) {
 		return fmt.Errorf("commit has member_index %d, the committee has %d members", c.Member, len(committee.Members))
 	}
-	if !verifier.Verify(committee.Members[c.Member].PublicKey, c.Message(networkID, committee.hash, height), c.Signature) {
+	if !verifier.Verify(committee.Members[c.Member].PublicKey, c.Message(scope, height), c.Signature) {
 		return fmt.Errorf("commit of member %d: %w", c.Member, ErrInvalidSignature)
 	}
 	return nil
@@ -52,8 +51,10 @@ func (c *Commit) decode(d *decoder) {
 
 // Seal is the block that fixes a round's commits. Seals have odd heights.
 type Seal struct {
-	Height     uint64 `json:"height"`
-	ParentHash Hash   `json:"parent_hash"`
+	Height      uint64 `json:"height"`
+	Incarnation uint64 `json:"incarnation,omitzero"`
+	// ParentHash is set exactly in format 1.
+	ParentHash Hash `json:"parent_hash"`
 	// Round is the weighted median of the commits' rounds. Only commits for it can be revealed.
 	Round uint64 `json:"round"`
 	// Commits are in increasing member order.
@@ -61,7 +62,15 @@ type Seal struct {
 }
 
 // Hash identifies the seal.
-func (s *Seal) Hash() Hash { return s.encode(newMessage("seal")).hash() }
+func (s *Seal) Hash() Hash { return s.encode(newMessage(s.FormatVersion(), "seal")).hash() }
+
+// FormatVersion returns the format of the seal and of its commits and reveals.
+func (s *Seal) FormatVersion() uint16 {
+	if s.ParentHash.IsZero() {
+		return FormatVersion
+	}
+	return Format1
+}
 
 // SealedMembers returns the members that committed for the seal's round.
 func (s *Seal) SealedMembers(memberCount int) Bitmap {
@@ -75,16 +84,28 @@ func (s *Seal) SealedMembers(memberCount int) Bitmap {
 }
 
 func (s *Seal) encode(e encoder) encoder {
-	e = e.uint64(s.Height).fixed(s.ParentHash[:]).uint64(s.Round).uint16(len(s.Commits))
+	if s.FormatVersion() == Format1 {
+		e = e.uint64(s.Height).fixed(s.ParentHash[:])
+	} else {
+		e = e.uint64(s.Height).uint64(s.Incarnation)
+	}
+	e = e.uint64(s.Round).uint16(len(s.Commits))
 	for index := range s.Commits {
 		e = s.Commits[index].encode(e)
 	}
 	return e
 }
 
-func (s *Seal) decode(d *decoder) {
+func (s *Seal) decode(d *decoder, formatVersion uint16) {
 	s.Height = d.uint64()
-	d.fixed(s.ParentHash[:])
+	if formatVersion == Format1 {
+		d.fixed(s.ParentHash[:])
+	} else {
+		s.Incarnation = d.uint64()
+	}
+	if s.FormatVersion() != formatVersion {
+		d.fail(fmt.Errorf("seal of format %d has a zero parent_hash", formatVersion))
+	}
 	s.Round = d.uint64()
 	s.Commits = make([]Commit, d.count(commitSize))
 	for index := range s.Commits {

@@ -30,8 +30,8 @@ type PrivateKey struct {
 
 // NewPrivateKey derives both keys of a member from a secret, uniformly random seed.
 func NewPrivateKey(seed [32]byte) *PrivateKey {
-	ed25519Seed := sha256.Sum256(newMessage("ed25519-key").fixed(seed[:]))
-	return &PrivateKey{ed25519.NewKeyFromSeed(ed25519Seed[:]), blst.KeyGen(seed[:], newMessage("bls-key"))}
+	ed25519Seed := sha256.Sum256(newMessage(GenesisFormatVersion, "ed25519-key").fixed(seed[:]))
+	return &PrivateKey{ed25519.NewKeyFromSeed(ed25519Seed[:]), blst.KeyGen(seed[:], newMessage(GenesisFormatVersion, "bls-key"))}
 }
 
 // Ed25519 returns the private key that authenticates TLS connections.

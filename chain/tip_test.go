@@ -18,7 +18,7 @@ func newReveals(tip *chain.Tip) []*chain.Reveal {
 	reveals := make([]*chain.Reveal, len(tip.Committee.Members))
 	for member := range reveals {
 		reveals[member] = &chain.Reveal{Member: member, Salt: chain.Salt{byte(member)}, SampledAtMs: genesisTimeMs,
-			Prices: slices.Repeat([]chain.Price{chain.Price(100 + member)}, len(tip.Committee.Pairs))}
+			Report: chain.NewExactReport(slices.Repeat([]chain.Price{chain.Price(100 + member)}, len(tip.Committee.Pairs)))}
 	}
 	return reveals
 }
@@ -42,25 +42,29 @@ func TestCopiedCommitCannotBeOpened(t *testing.T) {
 	seal := sealReveals(tip, reveals)
 	copiedCommit, copiedReveal := &seal.Commits[1], *reveals[0]
 	copiedCommit.Digest, copiedReveal.Member = seal.Commits[0].Digest, 1
-	copiedCommit.Signature = chaintest.NewKey(1).Sign(copiedCommit.Message(tip.Header.NetworkID, tip.Committee.Hash(), 1))
+	copiedCommit.Signature = chaintest.NewKey(1).Sign(copiedCommit.Message(tip.Scope(), 1))
 	require.NoError(t, tip.VerifyCommit(verifier, copiedCommit))
-	require.NoError(t, seal.VerifyReveal(tip.Header.NetworkID, tip.Committee, reveals[0]))
-	require.ErrorContains(t, seal.VerifyReveal(tip.Header.NetworkID, tip.Committee, &copiedReveal), "does not open")
+	require.NoError(t, seal.VerifyReveal(tip.Scope(), tip.Committee, reveals[0]))
+	require.ErrorContains(t, seal.VerifyReveal(tip.Scope(), tip.Committee, &copiedReveal), "does not open")
 }
 
 func TestRevealIsBoundToItsContext(t *testing.T) {
 	tip := &newWeightedBuilder().Tip
-	reveals, networkID := newReveals(tip), tip.Header.NetworkID
+	reveals, scope := newReveals(tip), tip.Scope()
+	otherNetwork, otherCommittee, otherIncarnation := scope, scope, scope
+	otherNetwork.NetworkID, otherIncarnation.Incarnation = chain.Hash{1}, 1
 	seal := sealReveals(tip, reveals)
 	otherRound, otherHeight, otherPairs := *seal, *seal, tip.Committee.CommitteeDocument
 	otherRound.Round, otherRound.Commits = 2, []chain.Commit{{Round: 2, Digest: seal.Commits[0].Digest}}
 	otherHeight.Height += 2
 	otherPairs.Pairs = []string{"LUNC-USD", "T1-USD", "T2-USD"}
+	otherCommittee.CommitteeHash = must(chain.NewCommittee(otherPairs)).Hash()
 	for name, err := range map[string]error{
-		"round":     otherRound.VerifyReveal(networkID, tip.Committee, reveals[0]),
-		"height":    otherHeight.VerifyReveal(networkID, tip.Committee, reveals[0]),
-		"network":   seal.VerifyReveal(chain.Hash{1}, tip.Committee, reveals[0]),
-		"pair list": seal.VerifyReveal(networkID, must(chain.NewCommittee(otherPairs)), reveals[0]),
+		"round":       otherRound.VerifyReveal(scope, tip.Committee, reveals[0]),
+		"height":      otherHeight.VerifyReveal(scope, tip.Committee, reveals[0]),
+		"network":     seal.VerifyReveal(otherNetwork, tip.Committee, reveals[0]),
+		"incarnation": seal.VerifyReveal(otherIncarnation, tip.Committee, reveals[0]),
+		"pair list":   seal.VerifyReveal(otherCommittee, must(chain.NewCommittee(otherPairs)), reveals[0]),
 	} {
 		require.ErrorContains(t, err, "does not open", name)
 	}
@@ -72,7 +76,7 @@ func TestRevealIsBoundToItsContext(t *testing.T) {
 	} {
 		reveal := newReveals(tip)[0]
 		mutate(reveal)
-		require.ErrorContains(t, seal.VerifyReveal(networkID, tip.Committee, reveal), "does not open", name)
+		require.ErrorContains(t, seal.VerifyReveal(scope, tip.Committee, reveal), "does not open", name)
 	}
 }
 
@@ -95,7 +99,7 @@ func TestMalformedRevealIsRejectedDespiteMatchingCommit(t *testing.T) {
 	} {
 		reveals := newReveals(tip)
 		mutate(reveals[0])
-		require.ErrorContains(t, sealReveals(tip, reveals).VerifyReveal(tip.Header.NetworkID, tip.Committee, reveals[0]), expectedError)
+		require.ErrorContains(t, sealReveals(tip, reveals).VerifyReveal(tip.Scope(), tip.Committee, reveals[0]), expectedError)
 	}
 	for _, member := range []int{-1, 5, 1 << 16} {
 		require.ErrorContains(t, (&chain.Reveal{Member: member}).Validate(tip.Committee), "member_index")
@@ -147,7 +151,7 @@ func TestSealCountsOnlyTheMedianRound(t *testing.T) {
 	seal := must(tip.BuildSeal(signCommits(tip, reveals, chain.MaxRound, 7, 7, 1)))
 	require.Equal(t, uint64(7), seal.Round)
 	for _, member := range []int{0, 3, 4} {
-		require.ErrorContains(t, seal.VerifyReveal(tip.Header.NetworkID, tip.Committee, reveals[member]), "no sealed commit")
+		require.ErrorContains(t, seal.VerifyReveal(tip.Scope(), tip.Committee, reveals[member]), "no sealed commit")
 	}
 	round := tip.BuildRound(seal, reveals[1:3])
 	require.Equal(t, newBitmap(5, 1, 2), round.Header.Sealed)

@@ -17,9 +17,9 @@ func (t *Transcript) Encode() []byte { return t.AppendEncoding(nil) }
 
 // AppendEncoding appends the output of Encode to buffer.
 func (t *Transcript) AppendEncoding(buffer []byte) []byte {
-	e := t.Seal.encode(encoder(buffer).uint16(FormatVersion)).uint16(len(t.Reveals))
+	e := t.Seal.encode(encoder(buffer).uint16(int(t.Seal.FormatVersion()))).uint16(len(t.Reveals))
 	if len(t.Reveals) > 0 {
-		e = slices.Grow(e, len(t.Reveals)*(64+4*len(t.Reveals[0].Prices)))
+		e = slices.Grow(e, len(t.Reveals)*(64+ReportSize(len(t.Reveals[0].Prices))))
 	}
 	for _, reveal := range t.Reveals {
 		e = reveal.encode(e)
@@ -30,13 +30,16 @@ func (t *Transcript) AppendEncoding(buffer []byte) []byte {
 // DecodeTranscript decodes the output of Transcript.Encode.
 func DecodeTranscript(data []byte) (*Transcript, error) {
 	return decodeAll("transcript", data, func(t *Transcript, d *decoder) {
-		d.expectVersion()
+		version, decodeReveal := d.version("format version"), (*Reveal).decode
+		if version == Format1 {
+			decodeReveal = (*Reveal).decodeFormat1
+		}
 		t.Seal = new(Seal)
-		t.Seal.decode(d)
+		t.Seal.decode(d, version)
 		t.Reveals = make([]*Reveal, d.count(len(Salt{})))
 		for index := range t.Reveals {
 			t.Reveals[index] = new(Reveal)
-			t.Reveals[index].decode(d)
+			decodeReveal(t.Reveals[index], d)
 		}
 	})
 }
@@ -44,7 +47,7 @@ func DecodeTranscript(data []byte) (*Transcript, error) {
 // Verify checks that t holds exactly the seal and the counted reveals that a certified header
 // commits to. It needs no signature check, because the seal hash covers the signatures.
 func (t *Transcript) Verify(header *Header, committee *Committee) error {
-	if t.Seal == nil || t.Seal.Hash() != header.SealHash {
+	if t.Seal == nil || t.Seal.Hash() != header.SealHash || t.Seal.Incarnation != header.Incarnation {
 		return fmt.Errorf("seal does not match seal_hash %s of round %d", header.SealHash, header.Round)
 	}
 	// The seal hash covers only 16 bits of a member index, and JSON can carry more.
@@ -60,7 +63,7 @@ func (t *Transcript) Verify(header *Header, committee *Committee) error {
 		if t.Reveals[index] == nil || t.Reveals[index].Member != member {
 			return fmt.Errorf("reveals[%d] is not from member %d, which round %d counts", index, member, header.Round)
 		}
-		if err := t.Seal.VerifyReveal(header.NetworkID, committee, t.Reveals[index]); err != nil {
+		if err := t.Seal.VerifyReveal(header.Scope(), committee, t.Reveals[index]); err != nil {
 			return err
 		}
 	}
@@ -68,15 +71,15 @@ func (t *Transcript) Verify(header *Header, committee *Committee) error {
 }
 
 // VerifyReveal checks that reveal is well formed and opens its member's commit for the seal's round.
-func (s *Seal) VerifyReveal(networkID Hash, committee *Committee, reveal *Reveal) error {
-	if err := reveal.Validate(committee); err != nil {
+func (s *Seal) VerifyReveal(scope Scope, committee *Committee, reveal *Reveal) error {
+	if err := reveal.validate(scope.FormatVersion, committee); err != nil {
 		return err
 	}
 	index, isSealed := slices.BinarySearchFunc(s.Commits, reveal.Member, func(c Commit, member int) int { return c.Member - member })
 	if !isSealed || s.Commits[index].Round != s.Round {
 		return fmt.Errorf("member %d has no sealed commit for round %d", reveal.Member, s.Round)
 	}
-	if reveal.Digest(networkID, committee, s.Height, s.Round) != s.Commits[index].Digest {
+	if reveal.Digest(scope, committee, s.Height, s.Round) != s.Commits[index].Digest {
 		return fmt.Errorf("reveal of member %d does not open its commit for round %d", reveal.Member, s.Round)
 	}
 	return nil

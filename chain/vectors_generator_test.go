@@ -7,13 +7,18 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
-// generateVectors builds the content of vectors.json. Prices, medians and verdicts are literals,
+// generateVectors builds the vectors of a format. Prices, medians and verdicts are literals,
 // so that -update cannot adopt a wrong one.
-func generateVectors() *vectorFile {
+func generateVectors(formatVersion int) *vectorFile {
 	builder := newWeightedBuilder()
 	genesis := builder.Tip.Genesis
+	if formatVersion == chain.Format1 {
+		genesis.Committee = must(chain.NewCommittee(
+			chain.CommitteeDocument{ProtocolVersion: chain.Format1, Members: genesis.Committee.Members, Pairs: genesis.Committee.Pairs}))
+		builder.IsFormat1, builder.Tip, builder.Committees[genesis.Committee.Hash()] = true, genesis.Tip(), genesis.Committee
+	}
 	genesis.Addresses = []chain.AddressRecord{chain.SignAddress(chaintest.NewKey(0), 1, "validator.example:7000")}
-	vectors := &vectorFile{FormatVersion: chain.FormatVersion, Genesis: genesis, NetworkID: genesis.NetworkID(),
+	vectors := &vectorFile{FormatVersion: formatVersion, Genesis: genesis, NetworkID: genesis.NetworkID(),
 		GenesisHeaderHash: genesis.Header().Hash()}
 	vectors.addPrices()
 	vectors.addKey()
@@ -59,20 +64,20 @@ func (v *vectorFile) addMedians() {
 	const quarter = chain.MaxTotalWeight / 4
 	v.Medians = []medianVector{
 		{"even split takes the lower value", []uint64{1, 1, 1, 1}, []chain.Price{p("4"), p("1"), p("3"), p("2")},
-			resultVector{p("2"), p("2"), p("3"), 4}},
+			resultVector{Price: p("2"), Low: p("2"), High: p("3"), CountedWeight: 4}},
 		{"odd counted weight is not halved", []uint64{33, 17, 17, 33}, []chain.Price{p("1"), p("500"), p("500"), none},
-			resultVector{p("500"), p("500"), p("500"), 67}},
+			resultVector{Price: p("500"), Low: p("500"), High: p("500"), CountedWeight: 67}},
 		{"exactly two thirds is no_price", []uint64{3, 3, 2, 2, 2}, []chain.Price{p("1"), p("2"), p("3"), none, none}, resultVector{}},
 		{"exactly one third reaches low and high", newEqualWeights(6), []chain.Price{p("1"), p("2"), p("3"), p("4"), p("5"), p("6")},
-			resultVector{p("3"), p("2"), p("5"), 6}},
+			resultVector{Price: p("3"), Low: p("2"), High: p("5"), CountedWeight: 6}},
 		{"limits of weight and price", []uint64{quarter, quarter, quarter + 3, quarter},
 			[]chain.Price{p("1e-18"), p("101"), p("102"), p("1e18")},
-			resultVector{p("102"), p("101"), p("102"), chain.MaxTotalWeight}},
+			resultVector{Price: p("102"), Low: p("101"), High: p("102"), CountedWeight: chain.MaxTotalWeight}},
 	}
 }
 
 func newRoundVector(name string, round *chain.Round) roundVector {
-	vector := roundVector{Name: name, Header: round.Header, Certificate: round.Certificate}
+	vector := roundVector{Name: name, Header: round.Header, Certificate: round.Certificate, Frontier: round.Frontier}
 	for _, result := range round.Results {
 		vector.Results = append(vector.Results, resultVector(result))
 	}
@@ -80,7 +85,11 @@ func newRoundVector(name string, round *chain.Round) roundVector {
 }
 
 func (v *vectorFile) addRounds(builder *chaintest.Builder) {
-	successor := builder.NewCommittee(2, 9, chaintest.NewPairs(5))
+	pairs := chaintest.NewPairs(5)
+	if v.FormatVersion != chain.Format1 {
+		pairs = slices.Delete(chaintest.NewPairs(11), 1, 2)
+	}
+	successor := builder.NewCommittee(2, 9, pairs)
 	for _, committee := range []*chain.Committee{builder.Tip.Committee, successor} {
 		v.Committees = append(v.Committees, committeeVector{committee.Hash(), committee, committee.Encode()})
 	}
@@ -92,13 +101,13 @@ func (v *vectorFile) addRounds(builder *chaintest.Builder) {
 		if len(signers) > 0 {
 			round.Certificate = signCertificate(header, kind, view, signers...)
 		}
-		tree, paths := chain.NewResultTree(committee.Pairs, round.Results), [][]chain.Hash{}
+		tree, paths := chain.NewResultTree(round.Header.FormatVersion, committee, round.Results), [][]chain.Hash{}
 		for index := range committee.Pairs {
 			paths = append(paths, tree.Path(index))
 		}
 		v.Rounds = append(v.Rounds, validRoundVector{newRoundVector(name, round), header.Hash(),
-			chain.Vote{Kind: kind, View: view, BlockHash: header.Hash()}.Message(v.NetworkID, header.Height), paths, round.Encode(),
-			transcript, transcript.Seal.Commits[0].Message(v.NetworkID, committee.Hash(), transcript.Seal.Height), transcript.Encode()})
+			chain.Vote{Kind: kind, View: view, BlockHash: header.Hash()}.Message(header.Scope(), header.Height), paths, round.Encode(),
+			transcript, transcript.Seal.Commits[0].Message(header.Scope(), transcript.Seal.Height), transcript.Encode()})
 	}
 	abstain := func(member, pair int) chain.Price {
 		if member == 3 && pair == 1 {
@@ -113,12 +122,46 @@ func (v *vectorFile) addRounds(builder *chaintest.Builder) {
 	addRound("reveals below a quorum", chaintest.Options{Withheld: newBitmap(5, 3, 4)}, chain.Finalize, 0)
 	addRound("handover after skipped rounds", chaintest.Options{Round: 6}, chain.Finalize, 0)
 	addRound("first round of the new committee", chaintest.Options{}, chain.Finalize, 0)
+	if v.FormatVersion != chain.Format1 {
+		widen := func(member, pair int) chain.Bounds {
+			return chain.Bounds{Lower: chain.Distance(20*pair + member), Upper: chain.Distance(min(30*pair, 255)), Age: chain.Age(25 * pair)}
+		}
+		addRound("wide bounds and old evidence", chaintest.Options{Bounds: widen}, chain.Finalize, 0)
+		v.RestartCertificate = new(builder.Restart(11))
+		addRound("after restart 11: rounds 9 and 10 are unknown, and 11 was skipped", chaintest.Options{Round: 12}, chain.Finalize, 0)
+		v.addHistoryProofs()
+		v.addBounds()
+	}
 
 	encoding := v.Rounds[0].Encoding
 	v.InvalidRoundEncodings = []encodingVector{
 		{encoding[:len(encoding)-1], "truncated"},
 		{slices.Concat(encoding, hexBytes{0}), "1 trailing bytes"},
-		{slices.Concat(hexBytes{0, 2}, encoding[2:]), "format version is 2"},
+		{slices.Concat(hexBytes{0, 3}, encoding[2:]), "format version is 3"},
+	}
+}
+
+func (v *vectorFile) addHistoryProofs() {
+	var window chain.HistoryWindow
+	for _, round := range v.Rounds[1:] {
+		window.Leaves = append(window.Leaves, round.Header.ParentLeaf())
+	}
+	for index := range window.Leaves {
+		v.HistoryProofs = append(v.HistoryProofs, must(window.Prove(uint64(len(window.Leaves)), uint64(index))))
+	}
+}
+
+func (v *vectorFile) addBounds() {
+	p, none := parsePrice, chain.NoPrice
+	v.Bounds = []boundsVector{
+		{p("100"), chain.Bounds{}, p("100"), p("100"), 0},
+		{p("100"), chain.Bounds{Lower: 50, Upper: 50, Age: 120}, p("99.502487"), p("100.5"), 120_000},
+		{p("9.9999999"), chain.Bounds{Lower: 1, Upper: 1, Age: 180}, p("9.9989999"), p("10.001"), 240_000},
+		{p("104321.57"), chain.Bounds{Lower: 150, Upper: 180, Age: 216}, p("102276.04"), p("109537.65"), 600_000},
+		{p("1"), chain.Bounds{Lower: 254, Upper: 254, Age: 254}, p("0.058823529"), p("17"), 86_400_000},
+		{p("1"), chain.Bounds{Lower: 239, Upper: chain.Unbounded, Age: 231}, p("0.5"), none, 3_600_000},
+		{p("1e-18"), chain.Bounds{Lower: 1, Upper: 205}, none, p("1.1e-18"), 0},
+		{p("1e18"), chain.Bounds{Lower: 220, Upper: 1}, p("8e17"), none, 0},
 	}
 }
 
@@ -152,9 +195,21 @@ func (v *vectorFile) addInvalidRounds() {
 		r.Certificate.Signers = append(r.Certificate.Signers, 0)
 	})
 	addRound("changed timestamp", 0, invalidSignature, func(r *chain.Round) { r.Header.TimestampMs++ })
-	addRound("changed price", 0, "results_root", func(r *chain.Round) { r.Results[0].Price++ })
+	addRound("changed price", 0, "results_root", func(r *chain.Round) {
+		if r.Results[0].Price++; v.FormatVersion != chain.Format1 {
+			r.Results[0].Estimate++
+		}
+	})
+	if v.FormatVersion != chain.Format1 {
+		addRound("changed lower bound", 0, "results_root", func(r *chain.Round) { r.Results[0].Bounds.Lower++ })
+		addRound("changed evidence age", 0, "results_root", func(r *chain.Round) { r.Results[0].Bounds.Age++ })
+		addRound("changed reason", 2, "results_root", func(r *chain.Round) { r.Results[0].Reason = chain.MarketClosed })
+		addRound("changed last priced round", 2, "results_root", func(r *chain.Round) { r.Results[0].LastPricedRound-- })
+		addRound("changed frontier", 3, "history_root", func(r *chain.Round) { r.Frontier[0][0]++ })
+		addRound("incarnation of no later restart", 3, "incarnation", signChanged(func(h *chain.Header) { h.Incarnation = 2 }))
+	}
 	addRound("missing result", 0, "2 results", func(r *chain.Round) { r.Results = r.Results[:2] })
-	addRound("other format version", 0, "format_version 2", signChanged(func(h *chain.Header) { h.FormatVersion = 2 }))
+	addRound("other format version", 0, "format_version is 3", signChanged(func(h *chain.Header) { h.FormatVersion = 3 }))
 	addRound("other network", 0, "network_id", signChanged(func(h *chain.Header) { h.NetworkID[0]++ }))
 	addRound("other parent", 1, invalidParent, signChanged(func(h *chain.Header) { h.PreviousHash[0]++ }))
 	addRound("other previous round", 3, invalidParent, signChanged(func(h *chain.Header) { h.PreviousRound++ }))
@@ -180,18 +235,22 @@ func (v *vectorFile) addInvalidTranscripts() {
 }
 
 func (v *vectorFile) addEvidence() {
-	tip := v.getTip(0)
+	tip, formatVersion := v.getTip(0), uint16(v.FormatVersion)
+	if formatVersion == chain.Format1 {
+		tip, formatVersion = tip.ContinueFormat1(), 0
+	}
 	addEvidence := func(name string, isValid bool, commits []chain.Commit, votes ...chain.SignedVote) {
 		v.Evidence = append(v.Evidence, evidenceVector{name, isValid,
-			chain.Evidence{CommitteeHash: tip.Committee.Hash(), Height: 1, Member: 2, Commits: commits, Votes: votes}})
+			chain.Evidence{FormatVersion: formatVersion, CommitteeHash: tip.Committee.Hash(), Height: 1, Member: 2,
+				Commits: commits, Votes: votes}})
 	}
 	signCommit := func(signer int, round uint64, salt byte) chain.Commit {
 		return *tip.SignCommit(chaintest.NewKey(signer), round,
-			&chain.Reveal{Member: 2, Salt: chain.Salt{salt}, Prices: make([]chain.Price, 3)})
+			&chain.Reveal{Member: 2, Salt: chain.Salt{salt}, Report: chain.NewReport(3)})
 	}
 	signVote := func(height uint64, kind chain.VoteKind, view uint32, block byte) chain.SignedVote {
 		vote := chain.Vote{Kind: kind, View: view, BlockHash: chain.Hash{block}}
-		return chain.SignedVote{Vote: vote, Signature: signAggregate(vote.Message(v.NetworkID, height), 2)}
+		return chain.SignedVote{Vote: vote, Signature: signAggregate(vote.Message(tip.Scope(), height), 2)}
 	}
 	commit, notarize, nullify := signCommit(2, 1, 1), signVote(1, chain.Notarize, 0, 1), signVote(1, chain.Nullify, 0, 0)
 	addEvidence("two digests", true, []chain.Commit{commit, signCommit(2, 1, 2)})

@@ -12,9 +12,9 @@ import (
 	"github.com/pico-markets/oracle/chain"
 )
 
-const vectorsPath = "testdata/vectors.json"
+var vectorsPaths = map[int]string{chain.Format1: "testdata/vectors.json", chain.FormatVersion: "testdata/vectors-2.json"}
 
-var updateVectors = flag.Bool("update", false, "regenerate "+vectorsPath)
+var updateVectors = flag.Bool("update", false, "regenerate the vectors")
 
 type hexBytes []byte
 
@@ -40,6 +40,19 @@ type vectorFile struct {
 	InvalidTranscripts    []transcriptVector `json:"invalid_transcripts"`
 	InvalidRoundEncodings []encodingVector   `json:"invalid_round_encodings"`
 	Evidence              []evidenceVector   `json:"evidence"`
+	Bounds                []boundsVector     `json:"bounds,omitempty"`
+	// HistoryProofs has the proof of each earlier round under the last one.
+	HistoryProofs []chain.HistoryProof `json:"history_proofs,omitempty"`
+	// RestartCertificate is that of the last round's parent.
+	RestartCertificate *chain.Certificate `json:"restart_certificate,omitempty"`
+}
+
+type boundsVector struct {
+	Estimate      chain.Price  `json:"estimate"`
+	Bounds        chain.Bounds `json:"bounds"`
+	LowerBound    chain.Price  `json:"lower_bound"`
+	UpperBound    chain.Price  `json:"upper_bound"`
+	EvidenceAgeMs int64        `json:"evidence_age_ms"`
 }
 
 type priceVector struct {
@@ -60,10 +73,14 @@ type keyVector struct {
 }
 
 type resultVector struct {
-	Price         chain.Price `json:"price"`
-	Low           chain.Price `json:"low"`
-	High          chain.Price `json:"high"`
-	CountedWeight uint64      `json:"counted_weight"`
+	Price           chain.Price  `json:"price"`
+	Low             chain.Price  `json:"low"`
+	High            chain.Price  `json:"high"`
+	CountedWeight   uint64       `json:"counted_weight"`
+	Estimate        chain.Price  `json:"estimate,omitzero"`
+	Bounds          chain.Bounds `json:"bounds,omitzero"`
+	Reason          chain.Reason `json:"reason,omitzero"`
+	LastPricedRound uint64       `json:"last_priced_round,omitzero"`
 }
 
 type medianVector struct {
@@ -84,6 +101,7 @@ type roundVector struct {
 	Header      chain.Header      `json:"header"`
 	Certificate chain.Certificate `json:"certificate"`
 	Results     []resultVector    `json:"results"`
+	Frontier    chain.Frontier    `json:"history_frontier,omitempty"`
 }
 
 type validRoundVector struct {
@@ -122,16 +140,25 @@ type evidenceVector struct {
 }
 
 func (v *roundVector) toRound() *chain.Round {
-	round := &chain.Round{Header: v.Header, Certificate: v.Certificate}
+	round := &chain.Round{Header: v.Header, Certificate: v.Certificate, Frontier: v.Frontier}
 	for _, result := range v.Results {
 		round.Results = append(round.Results, chain.Result(result))
 	}
 	return round
 }
 
-func loadVectors(t testing.TB) *vectorFile {
+func loadVectors(t testing.TB) *vectorFile { return loadFormatVectors(t, chain.FormatVersion) }
+
+// runForEachFormat calls test with the vectors of each format.
+func runForEachFormat(t *testing.T, test func(*testing.T, *vectorFile)) {
+	for formatVersion, path := range vectorsPaths {
+		t.Run(path, func(t *testing.T) { test(t, loadFormatVectors(t, formatVersion)) })
+	}
+}
+
+func loadFormatVectors(t testing.TB, formatVersion int) *vectorFile {
 	vectors := new(vectorFile)
-	require.NoError(t, chain.UnmarshalStrict(must(os.ReadFile(vectorsPath)), vectors))
+	require.NoError(t, chain.UnmarshalStrict(must(os.ReadFile(vectorsPaths[formatVersion])), vectors))
 	return vectors
 }
 
@@ -153,11 +180,13 @@ func (v *vectorFile) getTip(index int) *chain.Tip {
 }
 
 func TestVectorsMatchImplementation(t *testing.T) {
-	generated := append(must(json.MarshalIndent(generateVectors(), "", " ")), '\n')
-	if *updateVectors {
-		require.NoError(t, os.WriteFile(vectorsPath, generated, 0o644))
+	for formatVersion, vectorsPath := range vectorsPaths {
+		generated := append(must(json.MarshalIndent(generateVectors(formatVersion), "", " ")), '\n')
+		if *updateVectors {
+			require.NoError(t, os.WriteFile(vectorsPath, generated, 0o644))
+		}
+		require.Equal(t, string(must(os.ReadFile(vectorsPath))), string(generated), "a format change requires a new format version")
 	}
-	require.Equal(t, string(must(os.ReadFile(vectorsPath))), string(generated), "a format change requires a new format version")
 }
 
 func TestPriceAndMedianVectors(t *testing.T) {
@@ -175,8 +204,9 @@ func TestPriceAndMedianVectors(t *testing.T) {
 	}
 }
 
-func TestValidRoundVectors(t *testing.T) {
-	vectors := loadVectors(t)
+func TestValidRoundVectors(t *testing.T) { runForEachFormat(t, checkValidRoundVectors) }
+
+func checkValidRoundVectors(t *testing.T, vectors *vectorFile) {
 	require.NoError(t, vectors.Genesis.Validate())
 	var rounds []*chain.Round
 	for index, vector := range vectors.Rounds {
@@ -194,8 +224,9 @@ func TestValidRoundVectors(t *testing.T) {
 	require.Equal(t, vectors.Committees[1].Hash, rounds[len(rounds)-1].Header.CommitteeHash)
 }
 
-func TestInvalidVectorsAreRejected(t *testing.T) {
-	vectors := loadVectors(t)
+func TestInvalidVectorsAreRejected(t *testing.T) { runForEachFormat(t, checkInvalidVectorsAreRejected) }
+
+func checkInvalidVectorsAreRejected(t *testing.T, vectors *vectorFile) {
 	for _, vector := range vectors.InvalidRounds {
 		err := chain.VerifyChain(verifier, vectors.getTip(vector.Index).Header, []*chain.Round{vector.toRound()}, vectors.getCommittee)
 		require.ErrorContains(t, err, vector.Error, vector.Name)
@@ -210,10 +241,30 @@ func TestInvalidVectorsAreRejected(t *testing.T) {
 	}
 }
 
-func TestEvidenceVectors(t *testing.T) {
-	vectors := loadVectors(t)
+func TestEvidenceVectors(t *testing.T) { runForEachFormat(t, checkEvidenceVectors) }
+
+func checkEvidenceVectors(t *testing.T, vectors *vectorFile) {
 	for _, vector := range vectors.Evidence {
 		err := vector.Evidence.Verify(verifier, vectors.NetworkID, vectors.Genesis.Committee)
 		require.Equal(t, vector.IsValid, err == nil, "%s: %v", vector.Name, err)
 	}
+}
+
+func TestBoundsAndHistoryVectors(t *testing.T) {
+	vectors := loadVectors(t)
+	for _, vector := range vectors.Bounds {
+		age, _ := vector.Bounds.Age.Duration()
+		require.Equal(t, vector, boundsVector{vector.Estimate, vector.Bounds, vector.Bounds.LowerBound(vector.Estimate),
+			vector.Bounds.UpperBound(vector.Estimate), age.Milliseconds()})
+	}
+	baseIndex := len(vectors.Rounds) - 2
+	require.Len(t, vectors.HistoryProofs, baseIndex+1)
+	for index, proof := range vectors.HistoryProofs {
+		isRestartBase, err := vectors.Rounds[baseIndex+1].Header.VerifyAncestor(&vectors.Rounds[index].Header, proof)
+		require.NoError(t, err)
+		require.Equal(t, index == baseIndex, isRestartBase)
+	}
+	base, committee := &vectors.Rounds[baseIndex].Header, vectors.Committees[1].Document
+	require.NoError(t, base.VerifyLink(vectors.NetworkID, committee, vectors.RestartCertificate))
+	require.ErrorIs(t, base.Verify(vectors.NetworkID, committee, vectors.RestartCertificate), chain.ErrUncertified)
 }

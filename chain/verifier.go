@@ -3,6 +3,7 @@ package chain
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -110,12 +111,20 @@ func verifyBLS(key *blst.P2Affine, signature BLSSignature, message, suite []byte
 }
 
 // decodeBLSKeys returns the members' keys, with nil for a malformed one.
-func (c *Committee) decodeBLSKeys() []*blst.P2Affine {
+func (c *CommitteeDocument) decodeBLSKeys() []*blst.P2Affine {
 	keys := make([]*blst.P2Affine, len(c.Members))
 	for index := range c.Members {
 		keys[index] = new(blst.P2Affine).Uncompress(c.Members[index].BLSPublicKey[:])
 	}
 	return keys
+}
+
+// sumBLSKeys returns zero if there is no key, or a malformed one.
+func sumBLSKeys(keys []*blst.P2Affine) BLSPublicKey {
+	if len(keys) == 0 || slices.Contains(keys, nil) {
+		return BLSPublicKey{}
+	}
+	return BLSPublicKey(blst.P2AffinesAdd(keys).Compress())
 }
 
 // VerifyKey checks the Ed25519 key, and the proof of possession, which rules out rogue-key attacks on aggregates.
@@ -134,10 +143,13 @@ func (m *Member) VerifyKey() error {
 	return nil
 }
 
-// VerifyKeys checks every member's proof of possession.
+// VerifyKeys checks every member's proof of possession, and the sum of the keys.
 func (c *Committee) VerifyKeys() error {
 	if index := findFailure(len(c.Members), func(index int) bool { return c.Members[index].VerifyKey() == nil }); index >= 0 {
 		return c.Members[index].VerifyKey()
+	}
+	if c.ProtocolVersion != Format1 && c.BLSKeySum != sumBLSKeys(c.blsKeys()) {
+		return errors.New("bls_key_sum is not the sum of the members' bls_public_key values")
 	}
 	return nil
 }

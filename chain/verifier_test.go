@@ -22,7 +22,7 @@ func TestCertificateRequires81Of120Signers(t *testing.T) {
 
 	// One member's share, repeated, does not stand for 81 signers.
 	round.Certificate.Signers.Set(80)
-	message := chain.Vote{Kind: chain.Finalize, BlockHash: round.Header.Hash()}.Message(networkID, round.Header.Height)
+	message := chain.Vote{Kind: chain.Finalize, BlockHash: round.Header.Hash()}.Message(round.Header.Scope(), round.Header.Height)
 	round.Certificate.Signature = signAggregate(message, make([]int, 81)...)
 	require.ErrorIs(t, round.Verify(networkID, committee), chain.ErrInvalidSignature)
 }

@@ -63,7 +63,7 @@ func TestAuditDetectsACertifiedButMiscomputedRound(t *testing.T) {
 	network := newNetwork(1)
 	round := network.Rounds[1]
 	round.Results[0].Price++
-	round.Header.ResultsRoot = chain.NewResultTree(network.Genesis.Committee.Pairs, round.Results).Root()
+	round.Header.ResultsRoot = chain.NewResultTree(round.Header.FormatVersion, network.Genesis.Committee, round.Results).Root()
 	round.Certificate = network.Certify(&round.Header, chain.Finalize, 4)
 	oracle := newClient(t, network, client.Options{}, startNode(t, network).URL)
 	_, err := oracle.GetRound(t.Context(), 1)

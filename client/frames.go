@@ -74,7 +74,7 @@ func (r *frameReader) readRound() (*chain.Round, error) {
 // readTranscript returns nil if the endpoint lacks the transcript.
 func (r *frameReader) readTranscript(committee *chain.Committee) (*chain.Transcript, error) {
 	// A member's commit, salt and approvals take less than 1 KiB.
-	maxBytes := len(committee.Members) * (1024 + 4*len(committee.Pairs))
+	maxBytes := len(committee.Members) * (1024 + chain.ReportSize(len(committee.Pairs)))
 	if err := r.readFrame(schema.FrameTranscript, maxBytes); err != nil || r.payload.Len() == 0 {
 		return nil, err
 	}

@@ -120,7 +120,7 @@ func listPairRounds(rounds []*chain.Round, committees map[chain.Hash]*chain.Comm
 		committee := committees[round.Header.CommitteeHash]
 		index := committee.FindPair(pair)
 		result := schema.NewPairResult(pair, round.Results[index])
-		result.MerklePath = chain.NewResultTree(committee.Pairs, round.Results).Path(index)
+		result.MerklePath = chain.NewResultTree(round.Header.FormatVersion, committee, round.Results).Path(index)
 		list.Rounds = append(list.Rounds,
 			schema.Round{CertifiedHeader: chain.NewCertifiedHeader(round), Prices: []schema.PairResult{result}})
 	}

@@ -13,17 +13,22 @@ import (
 )
 
 // MaxJSONBytes admits the largest valid committee document.
-const MaxJSONBytes = 4 << 20
+const MaxJSONBytes = 8 << 20
+
+// WindowLeafCount is the most leaves in the history window of a latest value.
+const WindowLeafCount = 16
 
 // The most array elements, at all depths together, that a valid response holds.
 const (
-	MaxCommitteeElements = chain.MaxMembers + chain.MaxPairs
+	MaxCommitteeElements = chain.MaxMembers + 2*chain.MaxPairs + chain.MaxPairIDs
 	MaxHandoverElements  = 256
 	MaxForkElements      = 16
 	// MaxEvidenceElements covers 4,096 proofs with two signatures each.
 	MaxEvidenceElements = 3 * 4096
-	// MaxPairRoundElements covers one round with one result and its Merkle path.
-	MaxPairRoundElements = 16
+	// MaxPairRoundElements covers one round with one result, its Merkle path and its Ancestry.
+	MaxPairRoundElements = 1 + chain.MaxPathLength + WindowLeafCount + 2*chain.MaxFrontierLength
+	// MaxHistoryElements covers a chain.HistoryWindow or a chain.HistoryProof.
+	MaxHistoryElements = chain.MaxWindowLeaves + chain.MaxFrontierLength
 	// MaxReportElements covers a PairList, a Status or a StatsReport, which also list past pairs or members.
 	MaxReportElements = 4 * chain.MaxPairs
 )

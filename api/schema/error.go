@@ -13,6 +13,7 @@ const (
 	CodeBeforeFirstRound = "before_first_round"
 	CodeFork             = "fork"
 	CodeSkipped          = "skipped"
+	CodeUnknown          = "unknown"
 	CodePruned           = "pruned"
 	CodeDelisted         = "delisted"
 	CodeNoRound          = "no_round"
@@ -33,7 +34,7 @@ const MinRoundHeader = "Oracle-Min-Round"
 type Error struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
-	// NextRound is the first published round after a skipped one, or the node's first round after a pruned one.
+	// NextRound is the first published round after a skipped or unknown one, or the node's first round after a pruned one.
 	NextRound uint64 `json:"next_round,omitzero"`
 }
 

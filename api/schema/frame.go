@@ -25,6 +25,8 @@ const (
 	FrameRound
 	// FrameTranscript holds chain.Transcript.Encode for the preceding round, or nothing if the node lacks it.
 	FrameTranscript
+	// FrameHistory holds chain.HistoryWindow.Encode for the following round, or nothing if the node has no window for it.
+	FrameHistory
 )
 
 const (
@@ -32,7 +34,7 @@ const (
 	// maxHeartbeats between two frames last for hours on an idle stream, and bound the cost of a flood.
 	maxHeartbeats = 4096
 	// MaxRoundBytes bounds the encoding of a round under any valid committee.
-	MaxRoundBytes = 4096 + 20*chain.MaxPairs
+	MaxRoundBytes = 8192 + 24*chain.MaxPairs
 )
 
 // AppendFrame appends one frame to buffer.

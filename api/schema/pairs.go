@@ -21,6 +21,7 @@ type PairListing struct {
 // prove every status but that of a delisted pair.
 type PairList struct {
 	CertifiedHeader
+	Ancestry
 	Pairs []PairListing `json:"pairs"`
 	Stale bool          `json:"stale"`
 }

@@ -7,52 +7,24 @@ import (
 	"github.com/pico-markets/oracle/chain"
 )
 
-// The statuses of a result. In a response filtered by pairs, a pair that the round does not list
-// has CodeDelisted or CodeUnknownPair as its status.
-const (
-	StatusPriced  = "priced"
-	StatusNoPrice = "no_price"
-)
-
 // CertifiedHeader is a header with the proof that it is final.
 type CertifiedHeader = chain.CertifiedHeader
 
-// PairResult is one pair's outcome. Only a priced result has the price and weight fields.
-type PairResult struct {
-	Pair          string      `json:"pair"`
-	Status        string      `json:"status"`
-	Price         chain.Price `json:"price,omitzero"`
-	Low           chain.Price `json:"low,omitzero"`
-	High          chain.Price `json:"high,omitzero"`
-	CountedWeight uint64      `json:"counted_weight,omitzero"`
-	// MerklePath is nil in a whole round, whose results give the root.
-	MerklePath []chain.Hash `json:"merkle_path,omitzero"`
-}
-
-// NewPairResult returns result without a Merkle path.
-func NewPairResult(pair string, result chain.Result) PairResult {
-	status := StatusNoPrice
-	if result.IsPriced() {
-		status = StatusPriced
-	}
-	return PairResult{
-		Pair: pair, Status: status, Price: result.Price, Low: result.Low, High: result.High, CountedWeight: result.CountedWeight,
-	}
-}
-
-// ToResult returns the hashed fields, and checks that Status agrees with them.
-func (p *PairResult) ToResult() (chain.Result, error) {
-	result := chain.Result{Price: p.Price, Low: p.Low, High: p.High, CountedWeight: p.CountedWeight}
-	if expected := NewPairResult(p.Pair, result).Status; p.Status != expected {
-		return chain.Result{}, fmt.Errorf("pair %.50q has status %.20q, expected %q", p.Pair, p.Status, expected)
-	}
-	return result, nil
+// Ancestry holds the proofs that relate an answer's header to a client's checkpoint.
+type Ancestry struct {
+	// History answers proof=true with the last leaves under the header's history_root.
+	History *chain.HistoryWindow `json:"history,omitempty"`
+	// HistoryProof answers tree_size with the proof of the answer's last header.
+	HistoryProof *chain.HistoryProof `json:"history_proof,omitempty"`
 }
 
 // Round is a published round.
 type Round struct {
 	CertifiedHeader
 	Prices []PairResult `json:"prices"`
+	// Frontier is set in a whole round.
+	Frontier chain.Frontier `json:"history_frontier,omitempty"`
+	Ancestry
 	// Stale is set in responses for the latest value and in stream events.
 	Stale *bool `json:"stale,omitempty"`
 }
@@ -63,15 +35,18 @@ func NewRound(round *chain.Round, pairs []string) *Round {
 	for index, pair := range pairs {
 		prices[index] = NewPairResult(pair, round.Results[index])
 	}
-	return &Round{CertifiedHeader: chain.NewCertifiedHeader(round), Prices: prices}
+	return &Round{CertifiedHeader: chain.NewCertifiedHeader(round), Prices: prices, Frontier: round.Frontier}
 }
 
 // ToRound returns the unverified round, and checks the redundant fields against pairs.
 func (r *Round) ToRound(pairs []string) (*chain.Round, error) {
+	if err := r.CheckFormat(); err != nil {
+		return nil, err
+	}
 	if len(r.Prices) != len(pairs) {
 		return nil, fmt.Errorf("round %d has %d prices, expected %d", r.Round, len(r.Prices), len(pairs))
 	}
-	round := &chain.Round{Header: r.Header, Certificate: r.Certificate, Results: make([]chain.Result, len(pairs))}
+	round := &chain.Round{Header: r.Header, Certificate: r.Certificate, Results: make([]chain.Result, len(pairs)), Frontier: r.Frontier}
 	for index, pair := range pairs {
 		if r.Prices[index].Pair != pair {
 			return nil, fmt.Errorf("prices[%d].pair of round %d is %.50q, expected %s", index, r.Round, r.Prices[index].Pair, pair)
@@ -89,6 +64,7 @@ func (r *Round) ToRound(pairs []string) (*chain.Round, error) {
 type Price struct {
 	CertifiedHeader
 	PairResult
+	Ancestry
 	// Next is the successor's header in an answer for a time, which proves that no later round precedes
 	// that time. It is nil while the round is the node's latest.
 	Next *CertifiedHeader `json:"next,omitempty"`
@@ -127,6 +103,16 @@ type RoundList struct {
 // HandoverList holds, in order, headers whose next committee differs from their own.
 type HandoverList struct {
 	Handovers []CertifiedHeader `json:"handovers"`
+}
+
+// RestartList holds, in order, the first header after each restart.
+type RestartList struct {
+	Restarts []CertifiedHeader `json:"restarts"`
+}
+
+// OrphanList holds certified headers that a restart has left outside the chain, by increasing round.
+type OrphanList struct {
+	Orphans []CertifiedHeader `json:"orphans"`
 }
 
 // Reveal is a counted reveal with the commit that it opens.

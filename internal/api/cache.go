@@ -41,8 +41,10 @@ func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRou
 		getFrame:      sync.OnceValue(func() []byte { return schema.AppendFrame(nil, schema.FrameRound, round.Encode()) }),
 		getHeaderJSON: sync.OnceValue(func() []byte { return encodeOpenObject(chain.NewCertifiedHeader(round)) }),
 		getWholeJSON:  sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewRound(round, committee.Pairs)) }),
-		getTree:       sync.OnceValue(func() *chain.ResultTree { return chain.NewResultTree(committee.Pairs, round.Results) }),
-		getPairTable:  sync.OnceValue(func() []atomic.Pointer[[]byte] { return make([]atomic.Pointer[[]byte], len(committee.Pairs)) }),
+		getTree: sync.OnceValue(func() *chain.ResultTree {
+			return chain.NewResultTree(round.Header.FormatVersion, committee, round.Results)
+		}),
+		getPairTable: sync.OnceValue(func() []atomic.Pointer[[]byte] { return make([]atomic.Pointer[[]byte], len(committee.Pairs)) }),
 	}
 }
 

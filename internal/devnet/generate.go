@@ -115,7 +115,7 @@ func Generate(directory string, spec *Spec) (*Network, error) {
 }
 
 func (s *Spec) buildNetwork(directory string) (*Network, error) {
-	genesis := &chain.Genesis{FormatVersion: chain.FormatVersion, NetworkName: "devnet", GenesisTimeMs: s.GenesisTimeMs,
+	genesis := &chain.Genesis{FormatVersion: chain.GenesisFormatVersion, NetworkName: "devnet", GenesisTimeMs: s.GenesisTimeMs,
 		PeriodMs: s.Period.Milliseconds(), EpochRounds: s.EpochRounds,
 		MaxClockSkewMs: cmp.Or(s.MaxClockSkew.Milliseconds(), chain.DefaultMaxClockSkewMs)}
 	manifest := &Manifest{FormatVersion: manifestFormatVersion, GenesisFile: filepath.Join(directory, home.GenesisFileName),

@@ -44,7 +44,7 @@ func refuseDial(context.Context, chain.MemberKey, string) (net.Conn, error) {
 // BenchmarkCatchUp times an empty validator from its start until it serves the newest round. Its
 // peers are validators in the same process, so their work is included.
 func BenchmarkCatchUp(b *testing.B) {
-	const proofIndexName = "proofs-1.index"
+	const proofIndexName = "proofs-2.index"
 	builder := chaintest.NewBuilder(120, 400, time.Now().UnixMilli()-int64(*catchUpLength)*1000)
 	rounds := builder.ExtendWithoutTranscripts(*catchUpLength)
 	directory := b.TempDir()

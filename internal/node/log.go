@@ -28,7 +28,8 @@ type logState struct {
 // restoreMachine creates the machine from the state on disk.
 func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error) {
 	config := replica.Config{
-		Genesis: h.Genesis, Signer: h.Key, Verifier: chain.StandardVerifier{}, Sample: d.feed.Sample, Random: rand.Reader, History: d.store,
+		Genesis: h.Genesis, Signer: h.Key, Verifier: chain.StandardVerifier{}, Random: rand.Reader, History: d.store,
+		Sample: func(pairs []string) chain.Report { return chain.NewExactReport(d.feed.Sample(pairs)) },
 	}
 	for index, encoded := range recovery.Records {
 		record := new(wire.Record)

@@ -21,7 +21,7 @@ const frameCostBytes = 8 << 10
 
 // peerLimits apply to one connection.
 type peerLimits struct {
-	// An unsolicited message is a reveal of up to 64 KiB, or a proposal with a commit per member.
+	// An unsolicited message is a reveal of up to 115 KiB, or a proposal with a commit per member.
 	messageBytes, messageBytesPerMember int
 	// readRate and readBurst are in bytes.
 	readRate, frameRate                   rate.Limit
@@ -85,7 +85,7 @@ var defaultLimits = limits{
 }
 
 // A member's rates grow by these amounts per round. An honest one sends about 12 frames of its own, and a
-// reveal of up to 64 KiB. The amounts for forwarded messages, times the square root of the mesh size, are lower bounds.
+// reveal of up to 115 KiB. The amounts for forwarded messages, times the square root of the mesh size, are lower bounds.
 const (
 	forwardedFramesPerRound = 8
 	forwardedBytesPerRound  = 64 << 10

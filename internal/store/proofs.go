@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"iter"
-	"math/bits"
 	"os"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,12 +16,10 @@ import (
 
 const (
 	// proofIndexName carries the version of the file's layout.
-	proofIndexName = "proofs-1.index"
-	// A round's results are split into at most maxSubtreeCount equal subtrees. Its slot in the
-	// index holds the nodes from their roots upwards, at their positions in a binary heap.
-	maxSubtreeCount = 16
-	hashBytes       = len(chain.Hash{})
-	proofSlotBytes  = 2 * maxSubtreeCount * hashBytes
+	proofIndexName = "proofs-2.index"
+	// A round's slot in the index holds chain.ResultTree.ListSubtreeRoots.
+	hashBytes      = len(chain.Hash{})
+	proofSlotBytes = chain.MaxSubtreeRoots * hashBytes
 
 	proofIndexInterval = time.Minute
 	// With fewer than minSpareCoreCount cores, proofIndexPause follows each round, so that votes come first.
@@ -49,36 +44,17 @@ func getProofSlotOffset(header *chain.Header) int64 {
 	return int64(header.Height/2) * int64(proofSlotBytes)
 }
 
-// getSubtreeSize returns the least power of two that splits pairCount into at most maxSubtreeCount parts.
-func getSubtreeSize(pairCount int) int { return 1 << bits.Len(uint((pairCount-1)/maxSubtreeCount)) }
-
-// iterateSiblings yields the offset in a slot of each hash that a pair's path has above its subtree.
-func iterateSiblings(pairIndex, pairCount int) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		size := getSubtreeSize(pairCount)
-		index, width := pairIndex/size, (pairCount+size-1)/size
-		for levelStart := maxSubtreeCount; width > 1; index, width, levelStart = index/2, (width+1)/2, levelStart/2 {
-			if index^1 < width && !yield((levelStart+(index^1))*hashBytes) {
-				return
-			}
-		}
-	}
-}
-
 // FindMerklePath returns the path of one pair of a stored round, or nil if the index does not have it.
 func (s *Store) FindMerklePath(round *chain.Round, committee *chain.Committee, pairIndex int) []chain.Hash {
 	var slot [proofSlotBytes]byte
 	if _, err := s.proofs.file.ReadAt(slot[:], getProofSlotOffset(&round.Header)); err != nil {
 		return nil
 	}
-	pairCount := len(committee.Pairs)
-	size := getSubtreeSize(pairCount)
-	start := pairIndex / size * size
-	end := min(start+size, pairCount)
-	path := chain.NewResultTree(committee.Pairs[start:end], round.Results[start:end]).Path(pairIndex - start)
-	for offset := range iterateSiblings(pairIndex, pairCount) {
-		path = append(path, chain.Hash(slot[offset:]))
+	var roots [chain.MaxSubtreeRoots]chain.Hash
+	for index := range roots {
+		roots[index] = chain.Hash(slot[index*hashBytes:])
 	}
+	path := round.FindResultPath(committee, pairIndex, &roots)
 	if round.Header.VerifyResult(committee, committee.Pairs[pairIndex], round.Results[pairIndex], path) != nil {
 		return nil
 	}
@@ -111,12 +87,8 @@ func (s *Store) indexRound(height uint64) error {
 		return err
 	}
 	var slot [proofSlotBytes]byte
-	tree, pairCount := chain.NewResultTree(committee.Pairs, round.Results), len(committee.Pairs)
-	for pairIndex := 0; pairIndex < pairCount; pairIndex += getSubtreeSize(pairCount) {
-		path, offsets := tree.Path(pairIndex), slices.Collect(iterateSiblings(pairIndex, pairCount))
-		for level, sibling := range path[len(path)-len(offsets):] {
-			copy(slot[offsets[level]:], sibling[:])
-		}
+	for index, root := range chain.NewResultTree(round.Header.FormatVersion, committee, round.Results).ListSubtreeRoots() {
+		copy(slot[index*hashBytes:], root[:])
 	}
 	_, err = s.proofs.file.WriteAt(slot[:], getProofSlotOffset(&round.Header))
 	return err

@@ -23,7 +23,7 @@ func TestIndexedPathsEqualThoseOfTheWholeTree(t *testing.T) {
 			require.NoError(t, store.Append(round))
 			require.Nil(t, store.FindMerklePath(round, committee, 0), "the round is not indexed yet")
 			require.NoError(t, store.IndexProofs(t.Context()))
-			tree := chain.NewResultTree(committee.Pairs, round.Results)
+			tree := chain.NewResultTree(round.Header.FormatVersion, committee, round.Results)
 			for pairIndex := range pairCount {
 				require.Equal(t, tree.Path(pairIndex), store.FindMerklePath(round, committee, pairIndex), "pair %d of %d",
 					pairIndex, pairCount)
@@ -38,7 +38,7 @@ func TestDamagedIndexYieldsNoPath(t *testing.T) {
 	f := newFixture(t)
 	f.appendRounds(chaintest.Options{})
 	require.NoError(t, f.store.IndexProofs(t.Context()))
-	for offset := range iterateSiblings(0, 2) {
+	for _, offset := range []int{hashBytes} {
 		f.flipBit(f.findFiles(proofIndexName)[0], getProofSlotOffset(&f.rounds[0].Header)+int64(offset))
 	}
 	require.Nil(t, f.store.FindMerklePath(f.rounds[0], f.Tip.Committee, 0))

@@ -29,7 +29,7 @@ func (s *Store) newRecord(parent *record, round *chain.Round) (*record, error) {
 	for pair, result := range round.Results {
 		if result.IsPriced() {
 			r.lastPriced[pair] = r.index()
-		} else if result != (chain.Result{}) {
+		} else if round.Header.FormatVersion == chain.Format1 && result != (chain.Result{}) {
 			return nil, fmt.Errorf("result %d of round %d has no price and is not zero: %+v", pair, round.Header.Round, result)
 		}
 	}
@@ -75,6 +75,11 @@ func (s *Store) getResultCommittee(round *chain.Round) (*chain.Committee, error)
 // lastPriced, and all records of one committee have the same size.
 func (r *record) encode() []byte {
 	stored := *r.round
+	if stored.Header.FormatVersion != chain.Format1 {
+		stored.Frontier = make(chain.Frontier, chain.MaxFrontierLength)
+		copy(stored.Frontier, r.round.Frontier)
+		return disk.AppendFrame(nil, stored.Encode())
+	}
 	stored.Results = slices.Clone(stored.Results)
 	for pair := range stored.Results {
 		if !stored.Results[pair].IsPriced() {
@@ -96,10 +101,14 @@ func decodeRecord(frame []byte, index uint64) (*record, error) {
 	if round.Header.Height != 2*index {
 		return nil, fmt.Errorf("%w: record has height %d", ErrDamaged, round.Header.Height)
 	}
+	round.Frontier = append(chain.Frontier(nil), slices.DeleteFunc(round.Frontier, chain.Hash.IsZero)...)
 	r := &record{round, make([]uint64, len(round.Results))}
 	for pair := range round.Results {
 		if result := &round.Results[pair]; result.IsPriced() {
 			r.lastPriced[pair] = index
+		} else if result.LastPricedRound != 0 {
+			// Skipped rounds make this an upper bound.
+			r.lastPriced[pair] = min(index-1, result.LastPricedRound)
 		} else {
 			r.lastPriced[pair], result.CountedWeight = result.CountedWeight, 0
 		}

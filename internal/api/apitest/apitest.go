@@ -85,12 +85,12 @@ func (n *Network) HandOver(firstID int, pairs []string) *chain.Round {
 // NewEvidence returns a proof of conflicting commits and one of conflicting votes, by member 0 of the genesis committee.
 func (n *Network) NewEvidence() []*chain.Evidence {
 	key, tip := chaintest.NewKey(0), chain.Tip{Genesis: n.Genesis, Header: n.Genesis.Header(), Committee: n.Genesis.Committee}
-	commits := chain.Evidence{CommitteeHash: tip.Committee.Hash(), Height: 1}
+	commits := chain.Evidence{FormatVersion: chain.FormatVersion, CommitteeHash: tip.Committee.Hash(), Height: 1}
 	votes := commits
 	for index := range byte(2) {
 		commits.Commits = append(commits.Commits, *tip.SignCommit(key, 1, &chain.Reveal{Salt: chain.Salt{index}}))
 		vote := chain.Vote{Kind: chain.Notarize, BlockHash: chain.Hash{index + 1}}
-		signature, _ := chain.StandardVerifier{}.Aggregate(key.SignShare(vote.Message(tip.Header.NetworkID, 1)))
+		signature, _ := chain.StandardVerifier{}.Aggregate(key.SignShare(vote.Message(tip.Scope(), 1)))
 		votes.Votes = append(votes.Votes, chain.SignedVote{Vote: vote, Signature: signature})
 	}
 	return []*chain.Evidence{&commits, &votes}

@@ -162,7 +162,7 @@ func (b *builder) signVote(node int, vote chain.Vote) chain.Share {
 	if !b.isFaulty[node] {
 		return chain.Share{1}
 	}
-	return b.GetSigner(node).SignShare(vote.Message(b.tip.Header.NetworkID, b.height))
+	return b.GetSigner(node).SignShare(vote.Message(b.tip.Scope(), b.height))
 }
 
 func (b *builder) findMember(node int) int { return b.tip.Committee.FindMember(sim.NewMemberKey(node)) }

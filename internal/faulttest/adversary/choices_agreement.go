@@ -101,7 +101,7 @@ func (b *builder) copyHonestEntry() any {
 	entry, member := b.findEntry(b.known, b.honestNodes[0]), max(0, b.findMember(b.sender))
 	if commit, err := chain.DecodeCommit(entry); err == nil && b.isFaulty[b.sender] {
 		commit.Member = member
-		commit.Signature = b.GetSigner(b.sender).Sign(commit.Message(b.tip.Header.NetworkID, b.tip.Committee.Hash(), b.height))
+		commit.Signature = b.GetSigner(b.sender).Sign(commit.Message(b.tip.Scope(), b.height))
 		return commit.Encode()
 	}
 	if reveal, err := chain.DecodeReveal(entry); err == nil {

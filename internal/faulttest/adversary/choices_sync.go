@@ -61,7 +61,7 @@ var publishedRoundRole = role{choices: []choice{
 		var shares []chain.Share
 		signers := selectMembers(committee, func(_, node int) bool {
 			if b.isFaulty[node] {
-				shares = append(shares, b.GetSigner(node).SignShare(vote.Message(forged.Header.NetworkID, forged.Header.Height)))
+				shares = append(shares, b.GetSigner(node).SignShare(vote.Message(forged.Header.Scope(), forged.Header.Height)))
 			}
 			return b.isFaulty[node]
 		})

@@ -53,7 +53,7 @@ func (b *builder) forgeEntry(node int, name string) []byte {
 	index := slices.IndexFunc(h.forgeries, func(known *forgery) bool { return known.node == node && known.name == key })
 	if index < 0 {
 		reveal := &chain.Reveal{Member: member, Salt: chain.Salt{1, byte(len(h.forgeries))},
-			SampledAtMs: b.getWallTimeMs(), Prices: b.GetTruePrices(b.tip.Committee.Pairs)}
+			SampledAtMs: b.getWallTimeMs(), Report: chain.NewExactReport(b.GetTruePrices(b.tip.Committee.Pairs))}
 		round := max(h.firstRound, b.tip.Header.Round+1)
 		reportLies[name](b, reveal, &round)
 		index = len(h.forgeries)

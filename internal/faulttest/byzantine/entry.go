@@ -8,14 +8,14 @@ import (
 )
 
 // samplePrices is the wrapped replica's Config.Sample, so that it commits to the false report itself.
-func (m *machine) samplePrices(pairs []string) []chain.Price {
+func (m *machine) samplePrices(pairs []string) chain.Report {
 	behavior := m.drawBehavior(m.current, entryBehaviors)
 	prices := make([]chain.Price, len(pairs))
 	switch {
 	case behavior == Skew:
 		getPrices := m.config.GetTruePrices
 		if getPrices == nil {
-			getPrices = m.node.Sample
+			getPrices = func(pairs []string) []chain.Price { return m.node.Sample(pairs).Prices }
 		}
 		for pair, price := range getPrices(pairs) {
 			// A price that is missing or out of range becomes an abstention.
@@ -27,13 +27,13 @@ func (m *machine) samplePrices(pairs []string) []chain.Price {
 		}
 	case behavior == CopyPrevious && m.lastPublished != nil && m.lastPublished.Header.CommitteeHash == m.current.tip.Committee.Hash():
 		for pair, result := range m.lastPublished.Results[:min(len(prices), len(m.lastPublished.Results))] {
-			prices[pair] = result.Price
+			prices[pair] = result.Estimate
 		}
 	case behavior != Abstain:
 		return m.node.Sample(pairs)
 	}
 	m.config.CountFiring(behavior)
-	return prices
+	return chain.NewExactReport(prices)
 }
 
 func newEntryMessage(height uint64, entry []byte) *wire.Message {
@@ -137,7 +137,7 @@ func (m *machine) copyEntry(r *round, message *wire.Message) {
 			r.victim = member
 			commit, _ := chain.DecodeCommit(message.GetEntry())
 			commit.Member = r.self
-			commit.Signature = m.node.Signer.Sign(commit.Message(r.tip.Header.NetworkID, r.tip.Committee.Hash(), message.Height))
+			commit.Signature = m.node.Signer.Sign(commit.Message(r.tip.Scope(), message.Height))
 			m.sendMessage(m.peers, message)
 			m.sendFaulty(CopyCommit, m.peers, newEntryMessage(message.Height, commit.Encode()))
 		}

@@ -107,7 +107,7 @@ func (m *machine) impersonateMembers() time.Duration {
 	m.impersonateAt = m.now.Monotonic + interval - m.now.Wall.Sub(time.UnixMilli(m.node.Genesis.GenesisTimeMs))%interval
 	committee, height := r.tip.Committee, r.tip.SealHeight()
 	reveal := &chain.Reveal{Member: m.random.IntN(len(committee.Members)),
-		Prices: slices.Repeat([]chain.Price{chain.MaxPrice}, len(committee.Pairs))}
+		Report: chain.NewExactReport(slices.Repeat([]chain.Price{chain.MaxPrice}, len(committee.Pairs)))}
 	commit := r.tip.SignCommit(m.node.Signer, m.estimateRound(r), reveal)
 	if m.random.IntN(2) == 0 {
 		commit.Member = len(committee.Members)

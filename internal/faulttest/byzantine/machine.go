@@ -46,20 +46,18 @@ func New(config Config, node replica.Config, now replica.Instant) (replica.Machi
 	key := node.Signer.PublicKey()
 	m := &machine{config: config, node: node, key: key, now: now, plan: config.GetPlan(now),
 		random:     rand.New(rand.NewPCG(config.Seed, binary.BigEndian.Uint64(key[:]))),
-		committees: map[chain.Hash]*chain.Committee{}}
+		committees: map[chain.Hash]*chain.Committee{node.Genesis.Committee.Hash(): node.Genesis.Committee}}
 	node.Sample = m.samplePrices
 	var err error
 	if m.Machine, err = replica.New(node, now); err != nil {
 		return nil, err
 	}
-	header := node.Genesis.Header()
 	if height := node.History.LatestHeight(); height > 0 {
 		if m.lastPublished, err = node.History.RoundAtHeight(height); err != nil {
 			return nil, err
 		}
-		header = &m.lastPublished.Header
 	}
-	m.startRound(header)
+	m.startRound()
 	m.trackRecords(node.Log)
 	return m, nil
 }

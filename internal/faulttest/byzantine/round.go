@@ -41,20 +41,32 @@ type heightState struct {
 	votes     map[chain.Vote]*wire.Message
 }
 
-func (m *machine) startRound(parent *chain.Header) {
-	committee := m.committees[parent.NextCommitteeHash]
-	if committee == nil {
-		// The store holds the document, and the replica has loaded it.
-		committee = m.Status().Committee
+// buildTip returns the tip after parent, which is nil before the first round.
+func (m *machine) buildTip(parent *chain.Round) chain.Tip {
+	if parent == nil {
+		return m.node.Genesis.Tip()
 	}
-	r := &round{tip: chain.Tip{Genesis: m.node.Genesis, Header: parent, Committee: committee},
-		self: committee.FindMember(m.key), victim: -1}
+	header := &parent.Header
+	return chain.NewTip(m.node.Genesis, parent, m.getCommittee(header.CommitteeHash), m.getCommittee(header.NextCommitteeHash))
+}
+
+// getCommittee returns a committee that a published round names.
+func (m *machine) getCommittee(hash chain.Hash) *chain.Committee {
+	if m.committees[hash] == nil {
+		m.committees[hash], _ = m.node.History.Committee(hash) // The store holds each document that no output has had.
+	}
+	return m.committees[hash]
+}
+
+// startRound starts the round after m.lastPublished.
+func (m *machine) startRound() {
+	tip := m.buildTip(m.lastPublished)
+	r := &round{tip: tip, self: tip.Committee.FindMember(m.key), victim: -1}
 	r.withholding = withholding{shares: map[chain.Vote]map[int]chain.Share{}, nominees: map[uint32]int{}}
 	for index := range r.heights {
 		r.heights[index] = heightState{entries: map[int][]byte{}, blocks: map[chain.Hash]*wire.Block{},
 			votes: map[chain.Vote]*wire.Message{}}
 	}
-	m.committees[committee.Hash()] = committee
 	m.current, m.previous = r, m.current
 }
 
@@ -73,7 +85,7 @@ func (m *machine) trackOutput(output *replica.Output) {
 	}
 	if count := len(output.Rounds); count > 0 {
 		m.lastPublished = output.Rounds[count-1].Round
-		m.startRound(&m.lastPublished.Header)
+		m.startRound()
 	}
 	m.trackRecords(output.Records)
 }

@@ -60,28 +60,24 @@ func (m *machine) rewriteRecoveryResponse(to []chain.MemberKey, message *wire.Me
 // serveForgedRound answers with a round that correctly extends the requester's chain and has
 // consistent results, so that only its certificate or its results root gives it away.
 func (m *machine) serveForgedRound(job replica.SyncJob) {
-	parent := m.current.tip.Header
+	tip := m.current.tip
 	if height := (job.Message.Height - 1) &^ 1; height == 0 {
-		parent = m.node.Genesis.Header()
+		tip = m.buildTip(nil)
 	} else if stored, err := m.node.History.RoundAtHeight(height); err == nil {
-		parent = &stored.Header
+		tip = m.buildTip(stored)
 	}
-	committee := m.committees[parent.NextCommitteeHash]
-	if committee == nil {
-		committee = m.current.tip.Committee
-	}
+	committee := tip.Committee
 	everyone := chain.NewBitmap(len(committee.Members))
 	for member := range committee.Members {
 		everyone.Set(member)
 	}
-	tip := chain.Tip{Genesis: m.node.Genesis, Header: parent, Committee: committee}
-	forged := tip.BuildRound(&chain.Seal{Height: tip.SealHeight(), ParentHash: parent.Hash(), Round: parent.Round + 1}, nil)
-	forged.Results = slices.Repeat([]chain.Result{{Price: chain.MaxPrice, Low: chain.MaxPrice,
+	forged := tip.BuildRound(&chain.Seal{Height: tip.SealHeight(), Round: tip.MinRound()}, nil)
+	forged.Results = slices.Repeat([]chain.Result{{Price: chain.MaxPrice, Estimate: chain.MaxPrice, Low: chain.MaxPrice,
 		High: chain.MaxPrice, CountedWeight: committee.TotalWeight()}}, len(committee.Pairs))
-	forged.Header.ResultsRoot = chain.NewResultTree(committee.Pairs, forged.Results).Root()
+	forged.Header.ResultsRoot = chain.NewResultTree(forged.Header.FormatVersion, committee, forged.Results).Root()
 	vote := chain.Vote{Kind: chain.Finalize, BlockHash: forged.Header.Hash()}
 	forged.Certificate = chain.Certificate{Kind: vote.Kind, Signers: everyone,
-		Signature: chain.BLSSignature(m.signCompressed(vote.Message(parent.NetworkID, forged.Header.Height)))}
+		Signature: chain.BLSSignature(m.signCompressed(vote.Message(tip.Scope(), forged.Header.Height)))}
 	if genuine, err := m.node.History.RoundAtHeight(forged.Header.Height); err == nil && m.random.IntN(2) == 0 {
 		forged.Header = genuine.Header
 		forged.Certificate = genuine.Certificate

@@ -13,7 +13,7 @@ func (m *machine) signVote(r *round, height uint64, vote chain.Vote) *wire.Messa
 	if signed[vote] != nil {
 		return signed[vote]
 	}
-	share := m.node.Signer.SignShare(vote.Message(r.tip.Header.NetworkID, height))
+	share := m.node.Signer.SignShare(vote.Message(r.tip.Scope(), height))
 	body := &wire.Vote{Kind: uint32(vote.Kind), View: vote.View, Share: share[:]}
 	if vote.Kind != chain.Nullify {
 		body.BlockHash = vote.BlockHash[:]

@@ -98,7 +98,7 @@ func (a *announcementAttack) sendCommits(round uint64) {
 	tip := a.FindTip(height)
 	for _, node := range a.faulty {
 		reveal := &chain.Reveal{Member: node, SampledAtMs: tip.Genesis.SampleTimeMs(round),
-			Prices: slices.Repeat([]chain.Price{chain.NoPrice}, len(tip.Committee.Pairs))}
+			Report: chain.NewExactReport(slices.Repeat([]chain.Price{chain.NoPrice}, len(tip.Committee.Pairs)))}
 		if node == a.pricingMember {
 			reveal.Prices = a.GetTruePrices(tip.Committee.Pairs)
 		}

@@ -46,7 +46,12 @@ func (c *Control) FindTip(height uint64) *chain.Tip {
 	if height == 0 || height >= uint64(len(c.s.heights)) {
 		return nil
 	}
-	return &chain.Tip{Genesis: c.s.genesis, Header: c.s.heights[(height-1)/2*2].header, Committee: c.s.heights[height].committee}
+	parentHeight := (height - 1) / 2 * 2
+	if parentHeight == 0 {
+		return new(c.s.genesis.Tip())
+	}
+	parent := c.s.result.Rounds[parentHeight/2-1].Round
+	return new(chain.NewTip(c.s.genesis, parent, c.s.heights[parentHeight].committee, c.s.heights[height].committee))
 }
 
 // GetTruePrices returns the market's present prices.

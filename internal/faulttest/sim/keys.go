@@ -111,8 +111,7 @@ func buildCommittees(specifications []Committee) ([]*chain.Committee, error) {
 	for index, specification := range specifications {
 		document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, Pairs: chaintest.NewPairs(specification.PairCount)}
 		if index > 0 {
-			document.PreviousHash = committees[specification.Previous].Hash()
-			document.ExpiryRound = chain.MaxRound
+			document = committees[specification.Previous].NewSuccessor(nil, document.Pairs, chain.MaxRound)
 		}
 		for node, weight := range specification.Weights {
 			if weight > 0 {

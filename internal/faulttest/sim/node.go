@@ -134,7 +134,7 @@ func (s *simulation) startNode(n *node) {
 	var randomSeed [32]byte
 	_, _ = s.entropy.Read(randomSeed[:]) // ChaCha8.Read never fails.
 	config := replica.Config{Genesis: s.genesis, Signer: &n.keys, Verifier: &n.keys, Random: rand.NewChaCha8(randomSeed),
-		Sample:  func(pairs []string) []chain.Price { return s.samplePrices(n, pairs) },
+		Sample:  func(pairs []string) chain.Report { return chain.NewExactReport(s.samplePrices(n, pairs)) },
 		History: &n.disk, Log: slices.Clone(n.disk.log), IsLogLost: n.disk.isLogLost}
 	var err error
 	if slices.Contains(s.config.Byzantine, n.id) && s.config.Adversary == nil {

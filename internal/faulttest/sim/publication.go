@@ -53,7 +53,7 @@ func (s *simulation) checkPublication(n *node, published replica.Published) repl
 		}
 		published.Transcript = first.Transcript
 	}
-	published.Round = &chain.Round{Header: first.Round.Header, Certificate: round.Certificate, Results: first.Round.Results}
+	published.Round = &chain.Round{Header: first.Round.Header, Frontier: first.Round.Frontier, Certificate: round.Certificate, Results: first.Round.Results}
 	return published
 }
 
@@ -80,7 +80,7 @@ func (s *simulation) checkCertificate(n *node, state *heightState, round *chain.
 	}
 	vote := chain.Vote{Kind: certificate.Kind, View: certificate.View, BlockHash: header.Hash()}
 	claim := chain.Claim{Committee: state.committee, Signers: certificate.Signers, Signature: certificate.Signature,
-		Message: vote.Message(header.NetworkID, header.Height)}
+		Message: vote.Message(header.Scope(), header.Height)}
 	isFinal := vote.Kind == chain.Finalize || vote.Kind == chain.Notarize && vote.View == 0 && slices.Equal(header.Sealed, header.Counted)
 	if !isFinal || !state.isQuorum(weight) || !(&fakeKeys{}).VerifyClaims(claim) {
 		s.failf(InvariantDurability, "node %s publishes round %d without a final certificate: %s by weight %d of %d",
@@ -111,7 +111,7 @@ func (s *simulation) checkEligibility(state *heightState, header *chain.Header, 
 		s.failf(InvariantEligibility, "transcript of round %d: %v", header.Round, err)
 	}
 	for _, commit := range transcript.Seal.Commits {
-		if err := commit.Verify(&fakeKeys{}, header.NetworkID, state.committee, header.Height-1); err != nil {
+		if err := commit.Verify(&fakeKeys{}, header.Scope(), state.committee, header.Height-1); err != nil {
 			s.failf(InvariantEligibility, "seal of round %d: %v", header.Round, err)
 		}
 	}
@@ -154,7 +154,8 @@ func (s *simulation) checkResults(state *heightState, round *chain.Round, reveal
 			s.failf(InvariantValidity, "round %d, pair %d: %+v is outside the honest range %s to %s",
 				round.Header.Round, pair, result, honestLow, honestHigh)
 		}
-		if expected := state.computeResult(quotes); result != expected {
+		median := chain.Result{Price: result.Price, Low: result.Low, High: result.High, CountedWeight: result.CountedWeight}
+		if expected := state.computeResult(quotes); result.Estimate != expected.Price || result.IsPriced() && median != expected {
 			s.failf(InvariantValidity, "round %d, pair %d: result is %+v, expected %+v", round.Header.Round, pair, result, expected)
 		}
 	}
@@ -198,13 +199,7 @@ func (s *simulation) checkHandover(state *heightState, header *chain.Header, rev
 	activationRound := parent.ActivationRound
 	if pending.IsZero() {
 		for _, document := range s.committees {
-			var weight uint64
-			for _, reveal := range reveals {
-				if slices.Contains(reveal.Approvals, document.Hash()) {
-					weight += state.weights[state.getMemberNode(reveal.Member)]
-				}
-			}
-			if state.isQuorum(weight) && document.PreviousHash == next &&
+			if state.isApproved(reveals, document.Hash()) && document.PreviousHash == next &&
 				(pending.IsZero() || document.Hash().String() < pending.String()) {
 				pending = document.Hash()
 				activationRound = header.Round + 3
@@ -214,7 +209,9 @@ func (s *simulation) checkHandover(state *heightState, header *chain.Header, rev
 			}
 		}
 	} else if header.Round >= activationRound-1 {
-		next = pending
+		if state.isApproved(reveals, pending) {
+			next = pending
+		}
 		pending = chain.Hash{}
 		activationRound = 0
 	}
@@ -223,6 +220,16 @@ func (s *simulation) checkHandover(state *heightState, header *chain.Header, rev
 			"round %d has next committee %.8s and pending committee %.8s from round %d, expected %.8s and %.8s from round %d",
 			header.Round, header.NextCommitteeHash, header.PendingCommitteeHash, header.ActivationRound, next, pending, activationRound)
 	}
+}
+
+func (h *heightState) isApproved(reveals []*chain.Reveal, hash chain.Hash) bool {
+	var weight uint64
+	for _, reveal := range reveals {
+		if slices.Contains(reveal.Approvals, hash) {
+			weight += h.weights[h.getMemberNode(reveal.Member)]
+		}
+	}
+	return h.isQuorum(weight)
 }
 
 // checkFreshness allows the timestamp to lead an honest sample by the clock errors and one period.

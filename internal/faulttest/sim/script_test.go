@@ -82,12 +82,12 @@ func (s *script) signSecondCommit(message *wire.Message) *wire.Message {
 	commit, _ := chain.DecodeCommit(message.GetEntry())
 	tip := s.FindTip(message.Height)
 	commit.Digest[0]++
-	commit.Signature = s.GetSigner(commit.Member).Sign(commit.Message(tip.Header.NetworkID, tip.Committee.Hash(), message.Height))
+	commit.Signature = s.GetSigner(commit.Member).Sign(commit.Message(tip.Scope(), message.Height))
 	return newEntryMessage(message.Height, commit.Encode())
 }
 
 func (s *script) signVote(node int, height uint64, vote chain.Vote) *wire.Message {
-	share := s.GetSigner(node).SignShare(vote.Message(s.Result().Genesis.NetworkID(), height))
+	share := s.GetSigner(node).SignShare(vote.Message(s.FindTip(height).Scope(), height))
 	return &wire.Message{Height: height, Body: &wire.Message_Vote{Vote: wire.NewVote(vote, share)}}
 }
 

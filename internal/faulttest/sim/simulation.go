@@ -80,7 +80,7 @@ func BuildGenesis(config *Config) (*chain.Genesis, error) {
 
 // newGenesis puts the seed in the name, which varies the network ID, and with it every draw of leaders.
 func newGenesis(config *Config, committee *chain.Committee) *chain.Genesis {
-	return &chain.Genesis{FormatVersion: chain.FormatVersion, NetworkName: fmt.Sprintf("sim-%d", config.Seed),
+	return &chain.Genesis{FormatVersion: chain.GenesisFormatVersion, NetworkName: fmt.Sprintf("sim-%d", config.Seed),
 		GenesisTimeMs: genesisTime.UnixMilli(), PeriodMs: config.Period.Milliseconds(), EpochRounds: config.EpochRounds,
 		MaxClockSkewMs: chain.DefaultMaxClockSkewMs, Committee: committee}
 }

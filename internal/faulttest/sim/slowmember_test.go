@@ -168,7 +168,7 @@ func (a *wrongRoundAttack) proposeWrongRound(height uint64, view uint32) {
 	commits := slices.Clone(a.commits[height])
 	block := &wire.Block{Members: chain.NewBitmap(len(tip.Committee.Members))}
 	for _, node := range a.faulty {
-		reveal := &chain.Reveal{Member: node, Prices: make([]chain.Price, len(tip.Committee.Pairs))}
+		reveal := &chain.Reveal{Member: node, Report: chain.NewReport(len(tip.Committee.Pairs))}
 		commit := tip.SignCommit(a.GetSigner(node), commits[0].Round+1, reveal)
 		commits = append(commits, *commit)
 		block.Entries = append(block.Entries, commit.Encode())

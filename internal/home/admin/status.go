@@ -87,7 +87,7 @@ func (s *Status) CheckDocument(genesis *chain.Genesis, document *chain.Committee
 }
 
 func (s *Status) classifyDocument(genesis *chain.Genesis, document *chain.Committee) (State, error) {
-	switch err := genesis.CheckApproval(document, s.CommitteeHash, s.LatestRound+1); {
+	switch err := genesis.CheckExpiry(document, s.LatestRound+1); {
 	case document.Hash() == s.CommitteeHash:
 		return StateActive, nil
 	case document.Hash() == s.PendingHash:
@@ -95,8 +95,8 @@ func (s *Status) classifyDocument(genesis *chain.Genesis, document *chain.Commit
 	case !s.PendingHash.IsZero():
 		return StateStale, fmt.Errorf("committee %s is already pending for round %d: propose the change again after that round",
 			s.PendingHash, s.ActivationRound)
-	case document.PreviousHash != s.CommitteeHash:
-		return StateStale, err
+	case document.CheckReplaces(s.CommitteeHash) != nil:
+		return StateStale, document.CheckReplaces(s.CommitteeHash)
 	case err != nil:
 		return StateExpired, err
 	}

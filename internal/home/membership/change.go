@@ -22,8 +22,11 @@ type Change struct {
 
 // Propose returns the successor of current that change describes.
 func Propose(current *chain.Committee, change Change) (*chain.Committee, error) {
-	document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, PreviousHash: current.Hash(),
-		ExpiryRound: change.ExpiryRound, Members: slices.Clone(current.Members)}
+	pairs, err := changePairs(current, change)
+	if err != nil {
+		return nil, err
+	}
+	document := current.NewSuccessor(slices.Clone(current.Members), pairs, change.ExpiryRound)
 	for _, name := range change.RemovedNames {
 		index := findMember(document.Members, name)
 		if index < 0 {
@@ -41,10 +44,6 @@ func Propose(current *chain.Committee, change Change) (*chain.Committee, error) 
 			weight = current.Members[index].Weight
 		}
 		document.Members = append(document.Members, record.newMember(weight))
-	}
-	var err error
-	if document.Pairs, err = changePairs(current, change); err != nil {
-		return nil, err
 	}
 	proposal, err := buildCommittee(document, change.Weights)
 	if err == nil && len(Diff(current, proposal)) == 0 {

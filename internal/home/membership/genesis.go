@@ -71,7 +71,7 @@ func AssembleGenesis(network *Network, records []*Record) (*chain.Genesis, error
 	case network.Period.Duration%time.Millisecond != 0:
 		return nil, fmt.Errorf("period is %s, expected whole milliseconds", network.Period)
 	}
-	genesis := &chain.Genesis{FormatVersion: chain.FormatVersion, NetworkName: network.NetworkName, GenesisTimeMs: genesisTime.UnixMilli(),
+	genesis := &chain.Genesis{FormatVersion: chain.GenesisFormatVersion, NetworkName: network.NetworkName, GenesisTimeMs: genesisTime.UnixMilli(),
 		PeriodMs: network.Period.Milliseconds(), EpochRounds: network.EpochRounds, MaxClockSkewMs: network.MaxClockSkew.Milliseconds()}
 	document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, Pairs: network.Pairs}
 	for _, record := range records {

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	bytesPerPrice = 4
+	bytesPerPrice = 8
 	// ResponseSize is the usual and largest targetSize of Answer. With a transcript and two
 	// committees, a response then stays within 6 MiB.
 	ResponseSize      = 1 << 20

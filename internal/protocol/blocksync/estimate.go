@@ -1,6 +1,8 @@
 package blocksync
 
 import (
+	"math/bits"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -9,7 +11,7 @@ import (
 // build a backlog that the scheduler does not see, and the own reveal queues behind it.
 
 const (
-	bytesPerResult = 20
+	bytesPerResult = 24
 	bytesPerHeader = 512
 	// bytesPerMember covers a member's commit, and its reveal without the prices.
 	bytesPerMember = 192 + chain.MaxApprovals*len(chain.Hash{})
@@ -73,7 +75,7 @@ func (s *Server) estimateResponse(committee *chain.Committee, request *wire.Mess
 		documentsSize += s.changes.documentSize
 	}
 
-	roundSize := bytesPerHeader + memberCount + bytesPerResult*pairCount
+	roundSize := bytesPerHeader + memberCount + bytesPerResult*pairCount + len(chain.Hash{})*bits.Len64(s.StoredHeight)
 	if request.GetSyncRequest().GetWithTranscripts() {
 		roundSize += min(bytesPerPrice*pairCount*memberCount, maxTranscriptSize) + bytesPerMember*memberCount
 	}

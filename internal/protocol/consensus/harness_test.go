@@ -32,7 +32,7 @@ func newUnfrozenHarness(memberCount int) *harness {
 	}
 	h.Instance = New(
 		Config{
-			NetworkID: tip.Header.NetworkID,
+			Scope:     tip.Scope(),
 			Height:    1,
 			Committee: tip.Committee,
 			Signer:    chaintest.NewKey(0),
@@ -76,7 +76,7 @@ func newFinalize(view uint32, hash chain.Hash) chain.Vote {
 func newNullify(view uint32) chain.Vote { return chain.Vote{Kind: chain.Nullify, View: view} }
 
 func (h *harness) signVote(member int, vote chain.Vote) *wire.Vote {
-	return wire.NewVote(vote, chaintest.NewKey(member).SignShare(vote.Message(h.config.NetworkID, h.config.Height)))
+	return wire.NewVote(vote, chaintest.NewKey(member).SignShare(vote.Message(h.config.Scope, h.config.Height)))
 }
 
 func (h *harness) deliverVotes(vote chain.Vote, members ...int) {

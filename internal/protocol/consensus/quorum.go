@@ -154,7 +154,7 @@ func (i *Instance) aggregateVotes(votes []*receivedVote) (certificate *chain.Cer
 	claim := chain.Claim{
 		Committee: i.config.Committee,
 		Signers:   certificate.Signers,
-		Message:   vote.Message(i.config.NetworkID, i.config.Height),
+		Message:   vote.Message(i.config.Scope, i.config.Height),
 		Signature: signature,
 	}
 	return certificate, ok && i.config.Verifier.VerifyClaims(claim)

@@ -154,7 +154,8 @@ func (i *Instance) reportConflict(votes ...*receivedVote) {
 	member := votes[0].member
 	i.markOffender(member)
 
-	evidence := &chain.Evidence{CommitteeHash: i.config.Committee.Hash(), Height: i.config.Height, Member: member}
+	evidence := &chain.Evidence{FormatVersion: i.config.Scope.FormatVersion, Incarnation: i.config.Scope.Incarnation,
+		CommitteeHash: i.config.Committee.Hash(), Height: i.config.Height, Member: member}
 	for _, v := range votes {
 		// A malformed share gives the zero signature, which Evidence.Verify rejects.
 		signature, _ := i.config.Verifier.Aggregate(chain.Share(v.message.GetShare()))

@@ -99,7 +99,7 @@ func TestRevealForAnotherPairListDoesNotCount(t *testing.T) {
 func TestSecondCommitIsReportedAndReplacesTheFirstOnlyInItsOwnBlock(t *testing.T) {
 	f := newFixture(chaintest.Options{})
 	first, second := f.newCommitPool(), f.newCommitPool()
-	other := f.tip.SignCommit(chaintest.NewKey(0), 1, &chain.Reveal{Prices: []chain.Price{1, 2}})
+	other := f.tip.SignCommit(chaintest.NewKey(0), 1, &chain.Reveal{Report: chain.NewExactReport([]chain.Price{1, 2})})
 	_, _, err := second.Add(other.Encode())
 	require.NoError(t, err)
 	f.addEntries(t, first, 0, 1, 2, 3, 4)

@@ -41,9 +41,14 @@ func (r *Replica) SetApprovals(documents []*chain.Committee) {
 
 // findApprovals returns the hashes to put in the report for round.
 func (r *Replica) findApprovals(round uint64) []chain.Hash {
+	// A quorum has accepted a pending committee, so its second approval only confirms that it can take over.
+	if pending := r.documents.byHash[r.tip.PendingCommitteeHash()]; pending != nil && r.hasFollowingQuorum(pending) {
+		return []chain.Hash{pending.Hash()}
+	}
+
 	var hashes []chain.Hash
 	for _, document := range r.documents.approved {
-		if r.config.Genesis.CheckApproval(document, r.tip.Committee.Hash(), round) == nil && r.hasFollowingQuorum(document) {
+		if r.config.Genesis.CheckApproval(document, r.tip.Committee, round) == nil && r.hasFollowingQuorum(document) {
 			hashes = append(hashes, document.Hash())
 		}
 	}

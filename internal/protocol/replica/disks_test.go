@@ -103,7 +103,7 @@ func (n *diskNetwork) startNodes(mode startMode, ids ...int) {
 		var err error
 		node.machine, err = replica.New(replica.Config{
 			Genesis: n.genesis, Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, Random: n.random,
-			Sample:  func([]string) []chain.Price { return []chain.Price{chain.MinPrice} },
+			Sample:  func([]string) chain.Report { return chain.NewExactReport([]chain.Price{chain.MinPrice}) },
 			History: node, Log: slices.Clone(node.log), IsLogLost: node.isLogLost,
 			IsLogCopied: mode == startCopied || mode == startPossibleBackup, IsLogPossibleBackup: mode == startPossibleBackup,
 			IsVoteLossOverridden: mode == startOverridden, CheckpointHeight: n.checkpointHeight,

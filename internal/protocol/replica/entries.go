@@ -79,11 +79,11 @@ func (r *Replica) sampleAndCommit() {
 	report := chain.Reveal{
 		SampledAtMs: r.wall.UnixMilli(),
 		Approvals:   r.findApprovals(h.round),
-		Prices:      r.config.Sample(r.members.Committee.Pairs),
+		Report:      r.config.Sample(r.members.Committee.Pairs),
 	}
 	// The round's timestamp is at most its due time. The member still commits, because the height needs a quorum to end.
 	if r.pacer.IsPastDeadline(h.round, r.wall) {
-		report.Prices = make([]chain.Price, len(report.Prices))
+		report.Report = chain.NewReport(len(report.Prices))
 	}
 	isCommitted := h.signing.Commit(h.round, report)
 	if !isCommitted {

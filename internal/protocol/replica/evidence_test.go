@@ -17,7 +17,7 @@ func TestConflictingVotesAreVerifiedAfterTheRound(t *testing.T) {
 		network.runStep()
 		for block := range byte(2) {
 			vote := chain.Vote{Kind: chain.Notarize, View: 1, BlockHash: chain.Hash{block}}
-			share := chaintest.NewKey(signer).SignShare(vote.Message(network.genesis.NetworkID(), 1))
+			share := chaintest.NewKey(signer).SignShare(vote.Message(new(network.genesis.Tip()).Scope(), 1))
 			network.replicas[0].Receive(network.now, network.keys[faultyMember], wire.NewVoteMessage(1, wire.NewVote(vote, share)))
 		}
 

@@ -12,7 +12,7 @@ import (
 // earlier one, and catch-up refetches what the tip depends on.
 func (r *Replica) loadHistory() error {
 	genesis := r.config.Genesis
-	r.tip = chain.Tip{Genesis: genesis, Header: genesis.Header(), Committee: genesis.Committee}
+	r.tip = genesis.Tip()
 	r.storedHeight = r.config.History.LatestHeight()
 
 	// r.exclusions depends on the rounds after skippedHeight.
@@ -48,8 +48,11 @@ func (r *Replica) loadRound(stored *chain.Round) {
 		return transcript
 	})
 	r.tipRound = stored
-	r.tip.Header = header
-	r.tip.Committee = next
+	if header.Height == r.tip.Header.Height+heightsPerRound {
+		r.tip = r.tip.Extend(stored, next)
+	} else {
+		r.tip = chain.NewTip(r.config.Genesis, stored, committee, next)
+	}
 }
 
 // loadCommitteeHistory loads the pending document, and looks for this node in all earlier committees.

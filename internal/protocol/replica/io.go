@@ -44,8 +44,8 @@ type Config struct {
 	Genesis  *chain.Genesis
 	Signer   chain.Signer
 	Verifier chain.Verifier
-	// Sample returns one price or chain.NoPrice per pair, from memory.
-	Sample func(pairs []string) []chain.Price
+	// Sample returns the report of pairs, from memory.
+	Sample func(pairs []string) chain.Report
 	// Random supplies salts and nonces, and never fails.
 	Random io.Reader
 	// History is read by New, and once for each missing committee document.

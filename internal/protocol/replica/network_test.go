@@ -48,7 +48,7 @@ func newLockstepNetwork(t *testing.T, logs [lockstepMemberCount][]*wire.Record) 
 		key := chaintest.NewKey(member)
 		machine, err := replica.New(replica.Config{
 			Genesis: n.genesis, Signer: key, Verifier: chain.StandardVerifier{}, Random: rand.Reader, History: emptyHistory{}, Log: log,
-			Sample: func([]string) []chain.Price { return []chain.Price{chain.MinPrice} },
+			Sample: func([]string) chain.Report { return chain.NewExactReport([]chain.Price{chain.MinPrice}) },
 		}, n.now)
 		require.NoError(t, err)
 		n.keys = append(n.keys, key.PublicKey())

@@ -130,9 +130,9 @@ func (r *Replica) buffer(p *peers.Peer, message *wire.Message) {
 
 // getBufferedSizeLimit covers maxBufferedCount reveals and a proposal with every commit.
 func (r *Replica) getBufferedSizeLimit() int {
-	const bytesPerCommit, bytesPerPrice = 160, 4
+	const bytesPerCommit = 160
 	committee := r.members.Committee
-	size := maxBufferedCount*bytesPerPrice*len(committee.Pairs) + bytesPerCommit*len(committee.Members)
+	size := maxBufferedCount*chain.ReportSize(len(committee.Pairs)) + bytesPerCommit*len(committee.Members)
 	return min(max(size, minBufferedSize), maxBufferedSize)
 }
 

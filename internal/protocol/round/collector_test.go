@@ -53,7 +53,7 @@ func TestRevealsWaitForTheCutoffOnlyIfMostPairsDependOnIt(t *testing.T) {
 		var commits []chain.Commit
 		var encoded [][]byte
 		for member := range 4 {
-			reveal := &chain.Reveal{Member: member, Prices: []chain.Price{1, 1, 1, 1}}
+			reveal := &chain.Reveal{Member: member, Report: chain.NewExactReport([]chain.Price{1, 1, 1, 1})}
 			if member == 0 {
 				clear(reveal.Prices[:abstentionCount])
 			}

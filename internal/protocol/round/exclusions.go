@@ -48,7 +48,7 @@ func (h *ExclusionHistory) ObserveRound(round *chain.Round, committee *chain.Com
 // transcript tells a closed market from such a pair. A member without it counts both, so that no member misses an exclusion.
 func needsAbsentWeight(round *chain.Round, committee *chain.Committee, transcript *chain.Transcript, absentWeight uint64) bool {
 	if transcript == nil {
-		unpriced := slices.DeleteFunc(slices.Clone(round.Results), chain.Result.IsPriced)
+		unpriced := slices.DeleteFunc(slices.Clone(round.Results), chain.Result.HasQuorum)
 		return 2*len(unpriced) > len(round.Results)
 	}
 

@@ -17,7 +17,7 @@ func TestOnlyACrowdedOutRoundLengthensTheGraceAndNotForever(t *testing.T) {
 	observeRound := func(height uint64, sealed, suspected, pricing byte) time.Duration {
 		transcript := new(chain.Transcript)
 		for member := range (chain.Bitmap{sealed}).All() {
-			reveal := &chain.Reveal{Member: member, Prices: []chain.Price{chain.NoPrice}}
+			reveal := &chain.Reveal{Member: member, Report: chain.NewExactReport([]chain.Price{chain.NoPrice})}
 			if (chain.Bitmap{pricing}).Has(member) {
 				reveal.Prices[0] = 1
 			}

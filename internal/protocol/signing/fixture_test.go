@@ -92,7 +92,7 @@ func (f *fixture) syncLog() {
 }
 
 func (f *fixture) commitReport(round uint64) bool {
-	return f.Commit(round, chain.Reveal{SampledAtMs: 1 << 40, Prices: []chain.Price{chain.MinPrice}})
+	return f.Commit(round, chain.Reveal{SampledAtMs: 1 << 40, Report: chain.NewExactReport([]chain.Price{chain.MinPrice})})
 }
 
 // addCommits adds the commits of members in f.others.
@@ -103,7 +103,7 @@ func (f *fixture) addCommits(members ...int) {
 }
 
 func (f *fixture) signVote(member int, height uint64, vote chain.Vote) *wire.Vote {
-	return wire.NewVote(vote, chaintest.NewKey(member).SignShare(vote.Message(f.tip.Header.NetworkID, height)))
+	return wire.NewVote(vote, chaintest.NewKey(member).SignShare(vote.Message(f.tip.Scope(), height)))
 }
 
 // certify delivers the votes of members 1 to 3 in view 0.

@@ -54,7 +54,7 @@ func (s *State) newHeight(number uint64, entries *pool.Pool, offenders chain.Bit
 		loggedBlocks: map[chain.Hash]bool{},
 	}
 	h.Agreement = consensus.New(consensus.Config{
-		NetworkID: s.tip.Header.NetworkID,
+		Scope:     s.tip.Scope(),
 		Height:    number,
 		Committee: s.tip.Committee,
 		Self:      h.self,

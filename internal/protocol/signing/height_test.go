@@ -122,6 +122,6 @@ func TestSecondCommitOfAMemberIsEvidence(t *testing.T) {
 func TestOwnApprovalsAreThoseOfTheCommittedReport(t *testing.T) {
 	f, approvals := newFixture(), []chain.Hash{{1}}
 	require.Empty(t, f.ListOwnApprovals())
-	f.Commit(1, chain.Reveal{Approvals: approvals, Prices: []chain.Price{chain.MinPrice}})
+	f.Commit(1, chain.Reveal{Approvals: approvals, Report: chain.NewExactReport([]chain.Price{chain.MinPrice})})
 	require.Equal(t, approvals, f.restart().ListOwnApprovals())
 }

@@ -32,8 +32,7 @@ func NewState(config Config, tip chain.Tip) *State { return &State{config: confi
 // ExtendChain moves the tip to round, its verified successor, and returns the new tip. next is the committee that round names.
 func (s *State) ExtendChain(round *chain.Round, next *chain.Committee) chain.Tip {
 	s.config.Recovery.ObserveRound(round, s.findSelf())
-	s.tip.Header = &round.Header
-	s.tip.Committee = next
+	s.tip = s.tip.Extend(round, next)
 	return s.tip
 }
 
@@ -43,10 +42,12 @@ func (s *State) EnterSealHeight(offenders chain.Bitmap, effects Effects) *Height
 	number := s.tip.SealHeight()
 	s.config.Recovery.Reset(number, s.tip.Header.Hash())
 
-	committeeHash := s.tip.Committee.Hash()
+	scope := s.tip.Scope()
 	commits := pool.NewCommitPool(s.tip, s.config.Verifier, func(first, second *chain.Commit) {
 		effects.ReportEvidence(&chain.Evidence{
-			CommitteeHash: committeeHash,
+			FormatVersion: scope.FormatVersion,
+			Incarnation:   scope.Incarnation,
+			CommitteeHash: scope.CommitteeHash,
 			Height:        number,
 			Member:        first.Member,
 			Commits:       []chain.Commit{*first, *second},

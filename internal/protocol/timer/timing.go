@@ -17,8 +17,8 @@ const (
 	baseLead = 300 * time.Millisecond
 	// leadPerMember is the cost of an all-to-all step. It keeps the ticks of a large committee from queueing in front of its commits.
 	leadPerMember = time.Millisecond
-	// priceTransferTime is one price of a reveal, 4 bytes, on the slowest supported link of 100 Mbit/s.
-	priceTransferTime = 320 * time.Nanosecond
+	// priceTransferTime is one pair of a reveal, 57 bits, on the slowest supported link of 100 Mbit/s.
+	priceTransferTime = 570 * time.Nanosecond
 	// transferFactor covers the sender's link, the receiver's, and TCP's slow start.
 	transferFactor = 3
 	// withheldTransferCount transfer times let three flooded members spread the reveals of 99 that only they have received.

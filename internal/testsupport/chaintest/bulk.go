@@ -21,13 +21,18 @@ func (b *Builder) ExtendWithoutTranscripts(count int) []*chain.Round {
 		header := &round.Header
 		header.Height, header.Round, header.TimestampMs = header.Height+2, header.Round+1, header.TimestampMs+b.Tip.Genesis.PeriodMs
 		header.PreviousRound, header.PreviousHash = parent.Header.Round, parent.Header.Hash()
-		round.Results[header.Round%uint64(len(round.Results))].Price++
-		header.ResultsRoot = chain.NewResultTree(committee.Pairs, round.Results).Root()
+		result := &round.Results[header.Round%uint64(len(round.Results))]
+		result.Price++
+		if !b.IsFormat1 {
+			round.Frontier = parent.Frontier.Append(parent.Header.HistorySize(), header.ParentLeaf())
+			result.Estimate, header.HistoryRoot, header.PreviousTimestampMs = result.Price, round.Frontier.Root(), parent.Header.TimestampMs
+		}
+		header.ResultsRoot = chain.NewResultTree(round.Header.FormatVersion, committee, round.Results).Root()
 		signers.Go(func() error {
 			round.Certificate = b.Certify(header, chain.Finalize, 2*len(committee.Members)/3+1)
 			return nil
 		})
-		rounds, b.Tip.Header, parent = append(rounds, round), header, round
+		rounds, b.Tip, parent = append(rounds, round), b.Tip.Extend(round, committee), round
 	}
 	_ = signers.Wait() // No task returns an error.
 	return rounds

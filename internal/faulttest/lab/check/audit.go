@@ -77,7 +77,7 @@ func (a *auditor) checkEligibility() bool {
 	}
 	commits := map[int]chain.Commit{}
 	for _, commit := range seal.Commits {
-		if err := commit.Verify(chain.StandardVerifier{}, header.NetworkID, a.Committee, seal.Height); err != nil {
+		if err := commit.Verify(chain.StandardVerifier{}, header.Scope(), a.Committee, seal.Height); err != nil {
 			return a.addViolation(eligibility, "the seal holds an invalid commit: %v", err)
 		}
 		commits[commit.Member], a.audit.Commits[commit.Member] = commit, history.NewDigest(commit.Digest)
@@ -96,7 +96,7 @@ func (a *auditor) checkEligibility() bool {
 			return a.addViolation(eligibility, "a reveal of member %d counts without a sealed commit of its own for the round",
 				reveal.Member)
 		case len(reveal.Prices) != len(a.Round.Results) ||
-			reveal.Digest(header.NetworkID, a.Committee, seal.Height, header.Round) != commit.Digest:
+			reveal.Digest(header.Scope(), a.Committee, seal.Height, header.Round) != commit.Digest:
 			return a.addViolation(eligibility, "the counted reveal of member %d does not open its commit", reveal.Member)
 		}
 	}

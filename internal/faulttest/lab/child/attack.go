@@ -99,7 +99,7 @@ func (c *child) wrapHandler(handler http.Handler) http.Handler {
 	for _, o := range c.attacks {
 		if slices.Contains(o.Behaviors, scenario.LieAPI) {
 			isLying := func() bool { return o.IsActive(c.getElapsed()) }
-			handler = forger{c.home.Genesis.Committee.Pairs, isLying, func() { c.countEffect(o, scenario.LieAPI) }}.wrapHandler(handler)
+			handler = forger{c.home.Genesis.Committee, isLying, func() { c.countEffect(o, scenario.LieAPI) }}.wrapHandler(handler)
 		}
 	}
 	return handler

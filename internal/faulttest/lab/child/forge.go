@@ -14,7 +14,7 @@ var priceDigitPattern = regexp.MustCompile(`"price":\s*"[0.]*[1-9]`)
 
 // forger changes the prices in API responses, also in streams that were opened before it started lying.
 type forger struct {
-	pairs        []string
+	committee    *chain.Committee
 	isLying      func() bool
 	countForgery func()
 }
@@ -43,7 +43,7 @@ func (w *forgingWriter) Write(data []byte) (int, error) {
 		return append(match[:last:last], '1'+(match[last]-'0')%9)
 	})
 	if w.Header().Get("Content-Type") == schema.FramesContentType {
-		forged = forgeFrame(data, w.pairs)
+		forged = forgeFrame(data, w.committee)
 	}
 	if !bytes.Equal(forged, data) {
 		w.countForgery()
@@ -53,7 +53,7 @@ func (w *forgingWriter) Write(data []byte) (int, error) {
 
 // forgeFrame changes a round frame at the start of data. Odd rounds get a matching Merkle root, so
 // that only the signature gives them away.
-func forgeFrame(data []byte, pairs []string) []byte {
+func forgeFrame(data []byte, committee *chain.Committee) []byte {
 	reader, payload := bytes.NewReader(data), new(bytes.Buffer)
 	if schema.ReadFrame(reader, payload, schema.FrameRound, schema.MaxRoundBytes) != nil {
 		return data
@@ -63,11 +63,11 @@ func forgeFrame(data []byte, pairs []string) []byte {
 		return data
 	}
 	for index := range round.Results {
-		round.Results[index] = chain.Result{Price: chain.MinPrice, Low: chain.MinPrice, High: chain.MinPrice,
+		round.Results[index] = chain.Result{Price: chain.MinPrice, Low: chain.MinPrice, High: chain.MinPrice, Estimate: chain.MinPrice,
 			CountedWeight: max(1, round.Results[index].CountedWeight)}
 	}
-	if round.Header.Round%2 == 1 && len(pairs) == len(round.Results) {
-		round.Header.ResultsRoot = chain.NewResultTree(pairs, round.Results).Root()
+	if round.Header.Round%2 == 1 && len(committee.Pairs) == len(round.Results) {
+		round.Header.ResultsRoot = chain.NewResultTree(round.Header.FormatVersion, committee, round.Results).Root()
 	}
 	end := len(data) - reader.Len()
 	return slices.Concat(data[:end-payload.Len()], round.Encode(), data[end:])

@@ -122,7 +122,7 @@ func RunByzantine(ctx context.Context, homeDirectory string, attack Attack) (map
 		return byzantine.New(config, member, now)
 	}}
 	if slices.Contains(attack.Behaviors, scenario.LieAPI) {
-		options.WrapHandler = forger{h.Genesis.Committee.Pairs, attack.isActive, func() { config.CountFiring(scenario.LieAPI) }}.wrapHandler
+		options.WrapHandler = forger{h.Genesis.Committee, attack.isActive, func() { config.CountFiring(scenario.LieAPI) }}.wrapHandler
 	}
 	err = node.Run(ctx, h, options)
 	mutex.Lock()

@@ -47,7 +47,7 @@ func (c *child) newMachine(config replica.Config, now replica.Instant) (_ replic
 		}
 	}
 	sample := config.Sample
-	config.Sample = func(pairs []string) []chain.Price {
+	config.Sample = func(pairs []string) chain.Report {
 		t.sampled = history.NewStamp(c.id, c.genesisTime)
 		return sample(pairs)
 	}

@@ -165,8 +165,7 @@ func (h *harness) buildCommittees() error {
 	h.committees = []*chain.Committee{h.network.Genesis.Committee}
 	for index, planned := range h.Plan.Committees[1:] {
 		previous := h.committees[index]
-		document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, PreviousHash: previous.Hash(),
-			ExpiryRound: chain.MaxRound, Pairs: previous.Pairs}
+		document := previous.NewSuccessor(nil, previous.Pairs, chain.MaxRound)
 		for _, id := range planned.Members {
 			member := h.network.Members[id]
 			member.Weight = planned.Weights[id]

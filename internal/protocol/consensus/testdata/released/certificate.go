@@ -23,7 +23,7 @@ func (i *Instance) ReceiveCertificate(member int, message *wire.Certificate) {
 
 // verifyCertificate requires signers of quorum weight, so that any two certificates share an honest one.
 func (i *Instance) verifyCertificate(certificate *chain.Certificate, blockHash chain.Hash) bool {
-	check, err := certificate.Claim(i.config.Committee, i.config.NetworkID, i.config.Height, blockHash)
+	check, err := certificate.Claim(i.config.Committee, i.config.Scope, i.config.Height, blockHash)
 	return err == nil && i.config.Verifier.VerifyClaims(check)
 }
 

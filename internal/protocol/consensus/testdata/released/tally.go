@@ -150,7 +150,8 @@ func (i *Instance) addVote(v *receivedVote) {
 
 func (i *Instance) reportConflict(votes ...*receivedVote) {
 	i.markOffender(votes[0].member)
-	evidence := &chain.Evidence{CommitteeHash: i.config.Committee.Hash(), Height: i.config.Height, Member: votes[0].member}
+	evidence := &chain.Evidence{FormatVersion: i.config.Scope.FormatVersion, Incarnation: i.config.Scope.Incarnation,
+		CommitteeHash: i.config.Committee.Hash(), Height: i.config.Height, Member: votes[0].member}
 	for _, v := range votes {
 		certificate, isValid := i.aggregate([]*receivedVote{v})
 		if !isValid {
@@ -224,7 +225,7 @@ func (i *Instance) aggregate(votes []*receivedVote) (*chain.Certificate, bool) {
 	}
 	vote, signers := votes[0].Vote, i.collectSigners(votes)
 	signature, ok := i.config.Verifier.Aggregate(shares...)
-	check := chain.Claim{Committee: i.config.Committee, Signers: signers, Message: vote.Message(i.config.NetworkID, i.config.Height), Signature: signature}
+	check := chain.Claim{Committee: i.config.Committee, Signers: signers, Message: vote.Message(i.config.Scope, i.config.Height), Signature: signature}
 	return &chain.Certificate{Kind: vote.Kind, View: vote.View, Signature: signature, Signers: signers}, ok && i.config.Verifier.VerifyClaims(check)
 }
 

@@ -105,7 +105,7 @@ func (i *Instance) castVote(vote chain.Vote) bool {
 	if i.decision != nil || !i.config.CanVote() {
 		return false
 	}
-	message := wire.NewVote(vote, i.config.Signer.SignShare(vote.Message(i.config.NetworkID, i.config.Height)))
+	message := wire.NewVote(vote, i.config.Signer.SignShare(vote.Message(i.config.Scope, i.config.Height)))
 	i.RestoreVote(message)
 	i.config.Effects.RecordVote(message, i.config.GetBlock(vote.BlockHash))
 	return true
