@@ -17,4 +17,10 @@ export default defineConfig(
       ],
     },
   },
+  {
+    // Only the transport performs I/O. .dependency-cruiser.json has the rules for imports between the layers.
+    files: ["src/**"],
+    ignores: ["src/transport/**"],
+    rules: { "no-restricted-globals": ["error", "fetch"] },
+  },
 );

@@ -1,7 +1,7 @@
 // Usage: node examples/watch.js GENESIS_FILE URL...
 import { existsSync } from "node:fs";
 import { readFile, rename, writeFile } from "node:fs/promises";
-import { NoPriceError, OracleClient, StaleError, UnavailableError } from "@pico-markets/oracle";
+import { OracleClient, StaleError, UnavailableError } from "@pico-markets/oracle";
 
 const [genesisFile = "genesis.json", ...endpoints] = process.argv.slice(2);
 const checkpointFile = `${genesisFile}.checkpoint`;
@@ -30,10 +30,11 @@ for (let round = 0; ;) {
   try {
     ({ round } = await view.waitForRound(round));
     saving ??= saveCheckpoint();
-    console.log(`round ${round}: BTC-USD ${view.getPrice("BTC-USD").value}`);
+    const { price, reason = "no_price", lowerBound = "none", upperBound = "none" } = view.getResult("BTC-USD");
+    console.log(`round ${round}: BTC-USD ${price ?? reason}, bounds ${lowerBound} to ${upperBound}`);
   } catch (error) {
     // These can pass. A fork or an expired checkpoint needs an operator.
-    if (!(error instanceof NoPriceError || error instanceof StaleError || error instanceof UnavailableError)) throw error;
+    if (!(error instanceof StaleError || error instanceof UnavailableError)) throw error;
     console.log(`round ${round}: ${error.code}`);
   }
 }

@@ -1,39 +1,32 @@
-import type { Average } from "./chain/average.js";
-import { sleep } from "./util/cancellation.js";
-import { DelistingSearch } from "./failover/delistings.js";
-import { Endpoint } from "./transport/endpoint.js";
-import { BeforeFirstRoundError, GapError, StaleError, UnverifiableError } from "./util/errors.js";
-import { EndpointPool } from "./failover/pool.js";
+import { type Average, type AverageInput, computeAverage, GapError } from "./chain/average.js";
 import { Genesis } from "./chain/genesis.js";
 import { parseFile } from "./chain/json.js";
-import {
-  checkInteger,
-  type ClientOptions,
-  MAX_TIME_MS,
-  parsePairs,
-  parseTime,
-  type ReadOptions,
-  type RoundOptions,
-  type SubscribeOptions,
-} from "./options.js";
-import { type PairListing, readPairs } from "./failover/pairs.js";
-import { OverduePolls } from "./failover/polls.js";
-import { readAverage, readRoundAtTime } from "./failover/ranges.js";
 import type { Rate } from "./chain/rate.js";
+import { checkpointSchema, MAX_RANGE_ROUNDS, MAX_ROUND, parsePair } from "./chain/schema.js";
+import { findLastPricedRound } from "./failover/last-price.js";
+import { Listings, type PairListing } from "./failover/listings.js";
+import { OverduePolls } from "./failover/polls.js";
+import { EndpointPool } from "./failover/pool.js";
+import { readAverageInputs, readRoundAtTime } from "./failover/ranges.js";
 import { Reader } from "./failover/reader.js";
 import { readLatestRound } from "./failover/reads.js";
-import { checkpointSchema, MAX_RANGE_ROUNDS, MAX_ROUND, parsePair } from "./chain/schema.js";
-import type { Price, Snapshot } from "./trust/snapshot.js";
 import { Subscription, type SubscriptionContext } from "./failover/subscription.js";
-import { TrustState } from "./trust/state.js";
-import { Verifier } from "./failover/verifier.js";
-import { LocalView } from "./view.js";
+import { type RoundSelection, selectResult, Verifier } from "./failover/verifier.js";
 import { ViewSet } from "./failover/view-set.js";
+import { checkEndpoints, checkInteger, parsePairs, parseTime } from "./options.js";
+import type { ClientOptions, ReadOptions, RoundOptions, SubscribeOptions } from "./options.js";
+import { Endpoint, ignoreEndpointError } from "./transport/endpoint.js";
+import type { BoundedPrice, Price, Result } from "./chain/values.js";
+import { type Snapshot, StaleError } from "./trust/snapshot.js";
+import { TrustState } from "./trust/state.js";
+import { type TruncatedError, UnverifiableError } from "./util/errors.js";
+import { LocalView } from "./view.js";
 
 const DEFAULT_REQUEST_TIMEOUT_MS = 5000;
 const DEFAULT_HEDGE_DELAY_MS = 500;
 const DEFAULT_MAX_CHECKPOINT_AGE_MS = 14 * 86_400_000;
 const MAX_AVERAGE_PERIODS = 100_000;
+const MAX_AVERAGE_ATTEMPT_COUNT = 3;
 const MAX_TIMER_MS = 2 ** 31 - 1;
 
 function createTrustState(options: ClientOptions): TrustState {
@@ -46,11 +39,23 @@ function createTrustState(options: ClientOptions): TrustState {
   if (options.networkId !== undefined && options.networkId !== genesis.networkId) {
     throw new UnverifiableError(`genesis has network ID ${genesis.networkId}, expected networkId ${options.networkId}`);
   }
-  const trust = new TrustState(genesis, checkpoint, { now, maxCheckpointAgeMs, trustExpiredCheckpoint });
+  const trust = new TrustState(genesis, checkpoint, {
+    now,
+    maxCheckpointAgeMs,
+    trustExpiredCheckpoint,
+    onTruncation: options.onTruncation,
+  });
   trust.checkUsable();
   // The network ID covers the keys, and both options name the ID of a genesis file that was verified before.
   if (options.networkId === undefined && checkpoint === undefined) genesis.committee.verifyKeys();
   return trust;
+}
+
+type CompleteAverage = Average & { value: string };
+
+function checkComplete(average: Average): CompleteAverage {
+  if (average.value === undefined || average.gaps.length > 0) throw new GapError(average);
+  return { ...average, value: average.value };
 }
 
 /** Reads from untrusted nodes, and returns only what it has verified. Any read can throw ForkError or CheckpointExpiredError. */
@@ -59,41 +64,33 @@ export class OracleClient {
   readonly #subscriptionContext: SubscriptionContext;
   readonly #reader: Reader;
   readonly #views = new ViewSet();
-  readonly #delistings: DelistingSearch;
-  readonly #endpoints: Endpoint[];
-  readonly #requestTimeoutMs: number;
-  readonly #hedgeDelayMs: number;
+  readonly #listings: Listings;
 
   /** Throws UnverifiableError for an invalid genesis file or checkpoint, and CheckpointExpiredError if the newer of them is too old. */
   constructor(options: ClientOptions) {
     const { requestTimeoutMs = DEFAULT_REQUEST_TIMEOUT_MS, hedgeDelayMs = DEFAULT_HEDGE_DELAY_MS, onEndpointError } = options;
-    this.#requestTimeoutMs = checkInteger("requestTimeoutMs", requestTimeoutMs, MAX_TIMER_MS);
+    checkInteger("requestTimeoutMs", requestTimeoutMs, MAX_TIMER_MS);
     checkInteger("hedgeDelayMs", hedgeDelayMs, MAX_TIMER_MS);
-    if (options.endpoints.length === 0) throw new RangeError("endpoints is empty, expected at least one URL");
-    const endpoints = options.endpoints.map(
-      (url) => new Endpoint(url, requestTimeoutMs, (field, source) => this.#verifier.branches.checkMinRoundHeader(field, source)),
-    );
+    checkEndpoints(options.endpoints);
 
     const shortDelayMs = Math.min(hedgeDelayMs, requestTimeoutMs);
-    this.#endpoints = endpoints;
-    this.#hedgeDelayMs = shortDelayMs;
+    const endpoints = options.endpoints.map((url) => new Endpoint(url, requestTimeoutMs, shortDelayMs));
     // A range can be large, so it is hedged only after a whole timeout.
     const hedgeDelaysMs = { latest: shortDelayMs, lookup: shortDelayMs, range: requestTimeoutMs };
-    // A search for a fork must not cost a read more than a silent endpoint does.
-    const verifier = new Verifier(createTrustState(options), shortDelayMs / 2, endpoints);
+    const verifier = new Verifier(createTrustState(options), { endpoints, hedgeDelayMs: shortDelayMs, requestTimeoutMs });
     this.#verifier = verifier;
     const pool = new EndpointPool(endpoints, {
       hedgeDelaysMs,
       requestTimeoutMs,
-      getProgressCount: () => verifier.trust.terms.length + verifier.headerPages.pageCount,
+      getProgressCount: () => verifier.certificates.verifiedCount,
       onEndpointError,
       probeEndpoint: (source) => readLatestRound(verifier, source, verifier.probePairs),
-      verifyForks: (source) => verifier.checkForkReport(source),
+      verifyForks: (endpoint) => verifier.checkForkReport(endpoint),
     });
     const polls = new OverduePolls(verifier, endpoints, this.#views, shortDelayMs);
-    this.#reader = new Reader(verifier, pool, this.#views, polls, endpoints, shortDelayMs);
-    this.#subscriptionContext = { verifier, pool, polls, reader: this.#reader };
-    this.#delistings = new DelistingSearch(verifier, endpoints, this.#reader, shortDelayMs);
+    this.#reader = new Reader(verifier, pool, this.#views, polls);
+    this.#listings = new Listings(verifier, pool);
+    this.#subscriptionContext = { verifier, pool, polls, reader: this.#reader, listings: this.#listings };
   }
 
   get networkId(): string {
@@ -105,23 +102,32 @@ export class OracleClient {
     return JSON.stringify(this.#verifier.trust.getCheckpoint());
   }
 
-  /**
-   * Waits up to `requestTimeoutMs` for the unanswered fork checks, and throws the ForkError that has stopped the client.
-   * A short-lived process calls it before it uses a price, and then `Snapshot.checkAge`.
-   */
-  async completeForkChecks({ signal }: ReadOptions = {}): Promise<void> {
-    await sleep(this.#requestTimeoutMs, signal, this.#verifier.branches.completeChecks(this.#endpoints, this.#hedgeDelayMs));
-    this.#verifier.trust.checkNotForked();
+  /** Throws the ForkError that has stopped the client, if any. No program needs it: each read proves its answer before it returns. */
+  completeForkChecks({ signal }: ReadOptions = {}): Promise<void> {
+    return Promise.resolve().then(() => {
+      signal?.throwIfAborted();
+      this.#verifier.trust.checkNotForked();
+    });
+  }
+
+  /** Returns the truncation that is not acknowledged yet, if any. The checkpoint keeps it. */
+  getTruncation(): TruncatedError | undefined {
+    return this.#verifier.trust.unacknowledgedTruncation;
+  }
+
+  /** Allows reads of history and new subscriptions again. Throws RangeError unless `restart` is that of the TruncatedError. */
+  acknowledgeTruncation(restart: number): void {
+    this.#verifier.trust.acknowledgeTruncation(restart);
   }
 
   /** Starts to keep the newest round in memory, for synchronous reads. Close the view after use. */
   openView(options: Pick<RoundOptions, "pairs"> = {}): LocalView {
-    return new LocalView(this.#subscriptionContext, this.#views, parsePairs(options.pairs), this.#requestTimeoutMs);
+    return new LocalView(this.#subscriptionContext, this.#views, parsePairs(options.pairs));
   }
 
   /**
    * Yields each published round once and in order, across reconnects and failovers, until the loop exits or
-   * `signal` aborts. It yields stale rounds while it catches up, and nothing during a halt.
+   * `signal` aborts. It yields stale rounds while it catches up, and nothing during a halt. A truncation ends it with TruncatedError.
    */
   subscribe(options: SubscribeOptions = {}): AsyncGenerator<Snapshot, never> {
     const from = options.from === undefined ? undefined : checkInteger("from", options.from, MAX_ROUND);
@@ -133,7 +139,7 @@ export class OracleClient {
     return this.#getSelectedRound("latest", options);
   }
 
-  /** Returns a round whatever its age. Throws SkippedError if it was never published. */
+  /** Returns a round whatever its age. Throws SkippedError if it was never published, and UnknownError if a restart has lost it. */
   async getRound(round: number, options: RoundOptions = {}): Promise<Snapshot> {
     return this.#getSelectedRound(checkInteger("round", round, MAX_ROUND), options);
   }
@@ -143,69 +149,70 @@ export class OracleClient {
     checkInteger("from", from, MAX_ROUND);
     checkInteger("limit", limit, MAX_RANGE_ROUNDS);
     const pairs = parsePairs(options.pairs);
+    this.#verifier.trust.checkAcknowledged();
     const snapshots = await this.#reader.getRounds(from, limit, pairs, options.signal);
-    if (pairs === undefined) await this.#delistings.waitForDelistings(options.signal);
+    for (const first of snapshots.slice(0, 1)) await this.#listings.prepareSnapshot(first, pairs, options.signal);
     return snapshots;
   }
 
   /**
    * Returns the newest round at `time`, in Unix milliseconds, with proof that no later round precedes it. Throws
-   * NotPublishedError until that proof exists, BeforeFirstRoundError, and StaleError if the round was stale at `time`.
+   * NotPublishedError until that proof exists, BeforeFirstRoundError, UnknownError, and StaleError if the round was stale at `time`.
    */
   async getRoundAtTime(time: Date | number, options: RoundOptions = {}): Promise<Snapshot> {
-    const timeMs = parseTime("time", time);
     const pairs = parsePairs(options.pairs);
-    const result = await this.#reader.runRead("lookup", options.signal, (source) =>
-      readRoundAtTime(this.#verifier, source, timeMs, pairs),
-    );
-    if (result instanceof BeforeFirstRoundError) throw result;
-    if (pairs === undefined) await this.#delistings.waitForDelistings(options.signal);
-    const ageMs = timeMs - result.timestampMs;
-    if (ageMs > this.#verifier.genesis.maxAgeMs) throw new StaleError(result, ageMs);
-    return result;
+    const snapshot = await this.#readRoundAtTime(time, { pairs }, options);
+    await this.#listings.prepareSnapshot(snapshot, pairs, options.signal);
+    return snapshot;
   }
 
   /** Returns one pair of the newest round. Throws StaleError, NoPriceError, DelistedError or NotListedError. */
   async getPrice(pair: string, options: ReadOptions = {}): Promise<Price> {
-    const snapshot = await this.#reader.getRound("latest", [parsePair(pair)], options.signal);
-    await this.#delistings.findDelisting(snapshot, pair, options.signal);
-    return snapshot.getPrice(pair);
+    return (await this.#readPair(pair, "latest", options)).getPrice(pair);
   }
 
-  /** Returns one pair of a past round. Throws SkippedError, NoPriceError, DelistedError or NotListedError. */
+  /** Returns one pair's result in the newest round, with or without a firm price. Throws StaleError, DelistedError or NotListedError. */
+  async getResult(pair: string, options: ReadOptions = {}): Promise<Result> {
+    return (await this.#readPair(pair, "latest", options)).getResult(pair);
+  }
+
+  /** Returns `Snapshot.getPriceWithin` of the newest round. */
+  async getPriceWithin(
+    pair: string,
+    toleranceBps: number,
+    maxEvidenceAgeMs: number,
+    options: ReadOptions = {},
+  ): Promise<BoundedPrice> {
+    return (await this.#readPair(pair, "latest", options)).getPriceWithin(pair, toleranceBps, maxEvidenceAgeMs);
+  }
+
+  /** Returns one pair of a past round. Throws SkippedError, UnknownError, NoPriceError, DelistedError or NotListedError. */
   async getPriceAt(pair: string, round: number, options: ReadOptions = {}): Promise<Price> {
-    checkInteger("round", round, MAX_ROUND);
-    const snapshot = await this.#reader.getRound(round, [parsePair(pair)], options.signal);
-    await this.#delistings.findDelisting(snapshot, pair, options.signal);
-    return snapshot.getHistoricalPrice(pair);
+    return (await this.#readPair(pair, checkInteger("round", round, MAX_ROUND), options)).getHistoricalPrice(pair);
   }
 
   /** Returns one pair of `getRoundAtTime(time)`. */
   async getPriceAtTime(pair: string, time: Date | number, options: ReadOptions = {}): Promise<Price> {
-    const snapshot = await this.getRoundAtTime(time, { ...options, pairs: [pair] });
-    await this.#delistings.findDelisting(snapshot, pair, options.signal);
+    const snapshot = await this.#readRoundAtTime(time, selectResult(parsePair(pair)), options);
+    await this.#loadListings(snapshot, pair, options);
     return snapshot.getHistoricalPrice(pair);
   }
 
-  /** Returns the newest priced result under its own round, also of a delisted pair. If it is stale, a StaleError carries its round. */
+  /** Returns the newest firm price under its own round, also of a delisted pair. If it is stale, a StaleError carries its round. */
   async getLastPrice(pairText: string, { signal }: ReadOptions = {}): Promise<Price> {
     const pair = parsePair(pairText);
-    const minPricedRound = this.#verifier.getNewestPricedRound(pair);
-    let snapshot = await this.#reader.getRound("latest", [pair], signal).catch((error: unknown) => {
+    const latest = await this.#reader.getRound("latest", selectResult(pair), signal).catch((error: unknown) => {
       // On a slow clock, an older price could pass as fresh.
       if (error instanceof StaleError && error.code === "stale") return error.snapshot;
       throw error;
     });
-    if (snapshot.findHistoricalPrice(pair) === undefined)
-      snapshot = await this.#reader.getLastPricedRound(pair, snapshot, minPricedRound, signal);
-    await this.#delistings.findDelisting(snapshot, pair, signal);
-    return snapshot.getPrice(pair);
+    return ((await findLastPricedRound(this.#subscriptionContext, pair, latest, signal)) ?? latest).getPrice(pair);
   }
 
   /** Returns a cross rate such as `ETH-JPY` from the newest round. Throws as `Snapshot.getRate` does. */
   async getRate(pairText: string, options: ReadOptions = {}): Promise<Rate> {
     const pair = parsePair(pairText);
-    return (await this.#reader.getRound("latest", undefined, options.signal)).getRate(pair);
+    return (await this.#reader.getRound("latest", { pairs: undefined }, options.signal)).getRate(pair);
   }
 
   /**
@@ -217,61 +224,80 @@ export class OracleClient {
     from: Date | number,
     to: Date | number,
     options: ReadOptions = {},
-  ): Promise<Average & { value: string }> {
+  ): Promise<CompleteAverage> {
     const pair = parsePair(pairText);
     const fromMs = parseTime("from", from);
     const toMs = parseTime("to", to);
     checkInteger("to - from", toMs - fromMs, MAX_AVERAGE_PERIODS * this.#verifier.genesis.periodMs);
-    const average = await this.#reader.runRead("range", options.signal, (source) =>
-      readAverage(this.#verifier, source, pair, fromMs, toMs),
-    );
-    if (average.value === undefined || average.gaps.length > 0) throw new GapError(average);
-    return { ...average, value: average.value };
+    const inputs = await this.#readAverageInputs(pair, fromMs, toMs, options);
+    return checkComplete(computeAverage(this.#verifier.genesis, pair, fromMs, toMs, inputs));
   }
 
   /** Returns the average over the `windowMs` before the newest round. Throws StaleError or GapError. */
-  async getRecentAverage(pair: string, windowMs: number, options: ReadOptions = {}): Promise<Average & { value: string }> {
-    checkInteger("windowMs", windowMs, MAX_TIME_MS);
-    const latest = await this.#reader.getRound("latest", [parsePair(pair)], options.signal);
-    const toMs = latest.header.timestamp_ms;
-    const average = await this.getAverage(pair, toMs - windowMs, toMs, options).catch((error: unknown) => {
-      if (error instanceof GapError) latest.checkAge();
-      throw error;
-    });
-    latest.checkAge();
-    return average;
+  async getRecentAverage(pairText: string, windowMs: number, options: ReadOptions = {}): Promise<CompleteAverage> {
+    const { genesis, trust } = this.#verifier;
+    const { lastTruncation } = trust;
+    const pair = parsePair(pairText);
+    checkInteger("windowMs", windowMs, MAX_AVERAGE_PERIODS * genesis.periodMs);
+    let inputs: AverageInput[] = [];
+    // If a long read outlasts the newest round, the window moves to a newer one, and only the rounds in between are read.
+    for (let attemptCount = 1; ; attemptCount++) {
+      const latest = await this.#reader.getRound("latest", selectResult(pair), options.signal);
+      const toMs = latest.header.timestamp_ms;
+      const fromMs = parseTime("from", toMs - windowMs);
+      const startMs = inputs.pop()?.header.timestamp_ms ?? fromMs;
+      inputs = inputs.concat(await this.#readAverageInputs(pair, startMs, toMs, options));
+      if (latest.isStale && attemptCount < MAX_AVERAGE_ATTEMPT_COUNT) continue;
+      latest.checkAge();
+      trust.checkNoTruncationSince(lastTruncation);
+      return checkComplete(computeAverage(genesis, pair, fromMs, toMs, inputs));
+    }
   }
 
   /** Returns the pairs of the newest round whatever its age, with pending listings and delistings, and the delisted pairs. */
   async getPairs({ signal }: ReadOptions = {}): Promise<PairListing[]> {
-    return this.#delistings.addDelistings(await this.#readLatestListings(signal), signal);
+    const latest = await this.#reader.getRound("latest", { pairs: this.#verifier.probePairs }, signal).catch((error: unknown) => {
+      if (error instanceof StaleError) return error.snapshot;
+      throw error;
+    });
+    return this.#listings.listPairs(latest.header, signal);
   }
 
-  async #readLatestListings(signal: AbortSignal | undefined): Promise<PairListing[]> {
-    const listingsBySnapshot = new Map<Snapshot, PairListing[]>();
-    try {
-      return await this.#reader.runRead("latest", signal, async (source) => {
-        const { snapshot, listings } = await readPairs(this.#verifier, source);
-        listingsBySnapshot.set(snapshot, listings);
-        // After a stale answer the other endpoints are asked too.
-        snapshot.checkAge();
-        await this.#subscriptionContext.polls.checkNotSuperseded(snapshot, source);
-        return listings;
-      });
-    } catch (error) {
-      const listings = error instanceof StaleError ? listingsBySnapshot.get(error.snapshot) : undefined;
-      if (listings === undefined) throw error;
-      this.#verifier.trust.checkNotForked();
-      return listings;
-    }
+  #readAverageInputs(pair: string, fromMs: number, toMs: number, { signal }: ReadOptions): Promise<AverageInput[]> {
+    this.#verifier.trust.checkAcknowledged();
+    return this.#reader.runRead("range", signal, (source) => readAverageInputs(this.#verifier, source, pair, fromMs, toMs));
+  }
+
+  async #readPair(pair: string, round: number | "latest", options: ReadOptions): Promise<Snapshot> {
+    if (round !== "latest") this.#verifier.trust.checkAcknowledged();
+    const snapshot = await this.#reader.getRound(round, selectResult(parsePair(pair)), options.signal);
+    await this.#loadListings(snapshot, pair, options);
+    return snapshot;
+  }
+
+  /** Lets `snapshot` tell DelistedError from NotListedError for `pair`, if any endpoint has the committees. */
+  async #loadListings(snapshot: Snapshot, pair: string, { signal }: ReadOptions): Promise<void> {
+    if (snapshot.isListed(pair) || this.#verifier.trust.wasListed(parsePair(pair), snapshot.round)) return;
+    await this.#listings.loadVersion1Committees(signal).catch(ignoreEndpointError);
+  }
+
+  async #readRoundAtTime(time: Date | number, selection: RoundSelection, { signal }: ReadOptions): Promise<Snapshot> {
+    const timeMs = parseTime("time", time);
+    this.#verifier.trust.checkAcknowledged();
+    const snapshot = await this.#reader.lookUpRound(signal, (source) =>
+      readRoundAtTime(this.#verifier, source, timeMs, selection),
+    );
+    const ageMs = timeMs - snapshot.timestampMs;
+    if (ageMs > this.#verifier.genesis.maxAgeMs) throw new StaleError(snapshot, ageMs);
+    return snapshot;
   }
 
   async #getSelectedRound(round: number | "latest", options: RoundOptions): Promise<Snapshot> {
     const pairs = parsePairs(options.pairs);
-    const snapshot = await this.#reader.getRound(round, pairs, options.signal);
-    if (pairs !== undefined) return snapshot.selectPairs(pairs);
-    await this.#delistings.waitForDelistings(options.signal);
-    if (round === "latest") snapshot.checkAge();
-    return snapshot;
+    if (round !== "latest") this.#verifier.trust.checkAcknowledged();
+    let snapshot = await this.#reader.getRound(round, { pairs }, options.signal);
+    await this.#listings.prepareSnapshot(snapshot, pairs, options.signal);
+    if (round === "latest" && snapshot.isStale) snapshot = await this.#reader.getRound(round, { pairs }, options.signal);
+    return pairs === undefined ? snapshot : snapshot.selectPairs(pairs);
   }
 }

@@ -1,9 +1,11 @@
-export type { Average, Gap } from "./chain/average.js";
-export { OracleClient } from "./client.js";
-export * from "./util/errors.js";
-export type { ClientOptions, ReadOptions, RoundOptions, SubscribeOptions } from "./options.js";
-export type { PairListing } from "./failover/pairs.js";
+export { type Average, type Gap, GapError } from "./chain/average.js";
 export type { Rate, RateLeg } from "./chain/rate.js";
 export type { TrustedHeader } from "./chain/schema.js";
-export type { Price, Snapshot } from "./trust/snapshot.js";
+export { type BoundedPrice, type Bounds, NoPriceError, type Price, type Reason, type Result } from "./chain/values.js";
+export { OracleClient } from "./client.js";
+export type { PairListing } from "./failover/listings.js";
+export type { ClientOptions, ReadOptions, RoundOptions, SubscribeOptions } from "./options.js";
+export { FutureError, type Snapshot, StaleError } from "./trust/snapshot.js";
+export { ForkError } from "./trust/state.js";
+export * from "./util/errors.js";
 export type { LocalView } from "./view.js";

@@ -1,9 +1,9 @@
 import type { EndpointErrorHandler } from "./failover/pool.js";
-import { parsePair } from "./chain/schema.js";
+import { MAX_PAIR_COUNT, parsePair } from "./chain/schema.js";
+import type { TruncatedError } from "./util/errors.js";
 
 /** The greatest time of a Date. */
 export const MAX_TIME_MS = 8.64e15;
-export const MAX_PAIR_COUNT = 512;
 
 export interface ClientOptions {
   /** The text of the genesis file, from a source that you trust. */
@@ -22,8 +22,10 @@ export interface ClientOptions {
   hedgeDelayMs?: number;
   /** The timeout of each HTTP request, and how long a range or an average waits before it also asks the next endpoint. Default: 5 s. */
   requestTimeoutMs?: number;
-  /** Observes the failures that a failover hides. */
+  /** Observes the failures that a failover hides. The name of the endpoint omits the path of its URL, which can hold a key. */
   onEndpointError?: EndpointErrorHandler;
+  /** Is called once when a restart of the network has dropped a round that the client had verified. */
+  onTruncation?: (truncation: TruncatedError) => void;
   /** The clock for staleness checks, in Unix milliseconds. Default: `Date.now`. */
   now?: () => number;
 }
@@ -47,6 +49,13 @@ export function checkInteger(name: string, value: number, max: number): number {
   if (!Number.isInteger(value) || value < 1 || value > max)
     throw new RangeError(`${name} is ${value}, expected an integer from 1 to ${max}`);
   return value;
+}
+
+/** An invalid URL is named by its index, because it can hold a key. */
+export function checkEndpoints(urls: readonly string[]): void {
+  if (urls.length === 0) throw new RangeError("endpoints is empty, expected at least one URL");
+  const index = urls.findIndex((url) => !/^https?:\/\/[^?#@]+$/i.test(url) || !URL.canParse(url));
+  if (index >= 0) throw new TypeError(`endpoints[${index}] is not an http or https URL without credentials, query and fragment`);
 }
 
 export function parsePairs(pairs: readonly string[] | undefined): string[] | undefined {

@@ -1,9 +1,10 @@
 import { sleep } from "./util/cancellation.js";
-import { StaleError, UnavailableError } from "./util/errors.js";
+import { UnavailableError } from "./util/errors.js";
 import type { Failure } from "./failover/pool.js";
 import { Notifier } from "./util/notifier.js";
 import type { Rate } from "./chain/rate.js";
-import type { Price, Snapshot } from "./trust/snapshot.js";
+import type { BoundedPrice, Price, Result } from "./chain/values.js";
+import { type Snapshot, StaleError } from "./trust/snapshot.js";
 import { Subscription, type SubscriptionContext } from "./failover/subscription.js";
 import type { Verifier } from "./failover/verifier.js";
 import type { ViewSet } from "./failover/view-set.js";
@@ -15,7 +16,6 @@ const MAX_BACKLOG_WAIT_MS = 1000;
 /** Keeps the newest verified round in memory, through one subscription. Its reads are synchronous and send no request. */
 export class LocalView {
   readonly #verifier: Verifier;
-  readonly #requestTimeoutMs: number;
   readonly #controller = new AbortController();
   #snapshot: Snapshot | undefined;
   #lastFailure: Failure | undefined;
@@ -24,9 +24,8 @@ export class LocalView {
   readonly #updates = new Notifier();
   readonly #subscription: Subscription;
 
-  constructor(context: SubscriptionContext, views: ViewSet, pairs: string[] | undefined, requestTimeoutMs: number) {
+  constructor(context: SubscriptionContext, views: ViewSet, pairs: string[] | undefined) {
     this.#verifier = context.verifier;
-    this.#requestTimeoutMs = requestTimeoutMs;
     const onFailure = (failure: Failure) => {
       this.#lastFailure = failure;
       // A view that is opened during a halt reports the halt, not a lack of endpoints.
@@ -48,6 +47,16 @@ export class LocalView {
     return this.#getHeldSnapshot().getPrice(pair);
   }
 
+  /** Throws as `getLatestRound` and `Snapshot.getResult` do. */
+  getResult(pair: string): Result {
+    return this.#getHeldSnapshot().getResult(pair);
+  }
+
+  /** Throws as `getLatestRound` and `Snapshot.getPriceWithin` do. */
+  getPriceWithin(pair: string, toleranceBps: number, maxEvidenceAgeMs: number): BoundedPrice {
+    return this.#getHeldSnapshot().getPriceWithin(pair, toleranceBps, maxEvidenceAgeMs);
+  }
+
   /** Throws as `getLatestRound` and `Snapshot.getRate` do. */
   getRate(pair: string): Rate {
     return this.#getHeldSnapshot().getRate(pair);
@@ -60,15 +69,16 @@ export class LocalView {
    */
   async waitForRound(after = 0, { signal }: { signal?: AbortSignal } = {}): Promise<Snapshot> {
     const { periodMs, maxAgeMs } = this.#verifier.genesis;
+    const { requestTimeoutMs } = this.#verifier.endpointSet;
     const startTimeMs = performance.now();
-    const minRound = this.#verifier.newestRound;
+    const minRound = this.#verifier.trust.newestRound;
     let wasFresh = false;
     for (;;) {
       signal?.throwIfAborted();
       if ((this.#snapshot?.round ?? 0) > after) await sleep(MAX_BACKLOG_WAIT_MS, signal, this.#subscription.waitForBacklog());
       this.#checkOpen();
       const snapshot = this.#snapshot;
-      const reportIntervalMs = snapshot ? Math.min(periodMs, MAX_HALT_REPORT_INTERVAL_MS) : this.#requestTimeoutMs;
+      const reportIntervalMs = snapshot ? Math.min(periodMs, MAX_HALT_REPORT_INTERVAL_MS) : requestTimeoutMs;
       let waitMs = wasFresh ? 0 : startTimeMs + reportIntervalMs - performance.now();
       if (snapshot?.isStale === false && snapshot.round > after && snapshot.round < minRound) {
         if (waitMs <= 0)
@@ -99,7 +109,7 @@ export class LocalView {
     this.#checkOpen();
     if (this.#snapshot !== undefined) return this.#snapshot;
     const failure = this.#lastFailure;
-    const detail = failure === undefined ? "" : `: ${failure.endpoint.url}: ${failure.error.message}`;
+    const detail = failure === undefined ? "" : `: ${failure.endpoint.name}: ${failure.error.message}`;
     throw new UnavailableError(`the view has no round yet${detail}`, { cause: failure?.error });
   }
 

@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
 import type { RequestListener } from "node:http";
 import { test } from "node:test";
-import { CheckpointExpiredError, DelistedError, ForkError, NoPriceError, StaleError } from "../src/index.js";
+import { CheckpointExpiredError, DelistedError, ForkError, StaleError } from "../src/index.js";
+import { MAX_JSON_LENGTH } from "../src/chain/json.js";
 import type { Round } from "../src/chain/schema.js";
 import * as chain from "./support/chain.js";
-import { createClient, sendError, startMockNode, startServer, clockInSecondTerm } from "./support/mock-node.js";
+import { createClient, sendError, startMockNode, startServer } from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";
 
 const {
@@ -22,13 +23,18 @@ const {
 } = chain;
 
 test("reads verify from genesis across two pages of handovers", async (context) => {
-  const { client, errors } = createClient([await startMockNode(context, validChain)]);
+  const selectBackend = ({ search }: URL) => (search.includes(firstCommittee.hash) ? [round2] : validChain);
+  const { client, errors } = createClient([await startMockNode(context, validChain, { selectBackend })]);
   const expectedPrice = {
     pair: "BTC-USD",
     value: "8",
     low: "8",
     high: "8",
     countedWeight: 4,
+    estimate: "8",
+    lowerBound: "8",
+    upperBound: "8",
+    evidenceAgeMs: 0,
     round: 8,
     timestampMs: round8.timestamp_ms,
   };
@@ -41,7 +47,13 @@ test("reads verify from genesis across two pages of handovers", async (context) 
 
 test("certified outcomes have typed errors and cause no failover", async (context) => {
   const { client, errors } = createClient([await startMockNode(context, validChain)]);
-  await assert.rejects(client.getPrice("NIL-USD"), new NoPriceError("NIL-USD", 8, round8.timestamp_ms));
+  await assert.rejects(client.getPrice("NIL-USD"), {
+    code: "no_price",
+    pair: "NIL-USD",
+    round: 8,
+    timestampMs: round8.timestamp_ms,
+    reason: "no_sources",
+  });
   await assert.rejects(client.getPrice("OLD-USD"), DelistedError);
   await assert.rejects(client.getPrice("ZZZ-USD"), { code: "unknown_pair", round: 8 });
   await assert.rejects(client.getPriceAt("BTC-USD", 1), { code: "unknown_pair", round: 1 });
@@ -53,7 +65,7 @@ test("certified outcomes have typed errors and cause no failover", async (contex
 
 test("a price is stale after two periods plus the skew, and the error holds the newest round", async (context) => {
   let nowMs = round8.timestamp_ms + 250;
-  const endpoints = [await startMockNode(context, validChain.slice(0, 3)), await startMockNode(context, validChain)];
+  const endpoints = [await startMockNode(context, validChain.slice(0, 5)), await startMockNode(context, validChain)];
   const { client, errors } = createClient(endpoints, { now: () => nowMs });
   const snapshot = await client.getLatestRound();
   assert.equal(snapshot.round, 8);
@@ -72,7 +84,11 @@ const replaceResult = (fields: object) =>
   replaceLatest({ ...round8, prices: [getItem(round8.prices, 0), { ...getItem(round8.prices, 1), ...fields }] });
 const forgedChains: [string, Round[], RegExp][] = [
   ["changed price", replaceLatest(chain.forgePrices(round8)), /results_root/],
-  ["price text that rounds to the certified code", replaceResult({ price: "8.00000001" }), /not a canonical/],
+  [
+    "price text that rounds to the certified code",
+    replaceResult({ price: "8.00000001", estimate: "8.00000001" }),
+    /not a canonical/,
+  ],
   ["no_price status on a priced result", replaceResult({ status: "no_price" }), /contradicts/],
   ["delisted status on a listed pair", replaceResult({ status: "delisted" }), /contradicts/],
   ["signature of another round", replaceLatest({ ...round8, certificate: round7.certificate }), /invalid signature/],
@@ -137,7 +153,7 @@ test("a checkpoint rejects replays, forks and retired keys", async (context) => 
   const resumeClient = async (...rounds: Round[]) => createClient([await startMockNode(context, rounds)], { checkpoint }).client;
 
   assert.equal((await (await resumeClient(round8)).getLatestRound()).round, 8);
-  await assert.rejects((await resumeClient(round7)).getLatestRound(), /replayed round 7/);
+  await assert.rejects((await resumeClient(round7)).getLatestRound(), /latest round 7 is behind/);
   await assert.rejects((await resumeClient(signRound(round7, 8, thirdCommittee, { price: "9" }))).getLatestRound(), ForkError);
   await assert.rejects((await resumeClient(round8, signRound(round8, 9, firstCommittee))).getLatestRound(), /outside the term/);
   const forging = [
@@ -145,8 +161,8 @@ test("a checkpoint rejects replays, forks and retired keys", async (context) => 
   ];
   await assert.rejects(createClient(forging, { checkpoint }).client.getRound(2), { code: "unverifiable" });
   await assert.rejects(
-    createClient(forging, { checkpoint, ...clockInSecondTerm }).client.getRound(2),
-    /contradicts the verified handovers/,
+    createClient(forging, { checkpoint, ...chain.setClock(3) }).client.getRound(2),
+    /round 2 contradicts verified round 8/,
   );
 
   assert.throws(
@@ -175,7 +191,7 @@ const faultyListeners: [string, RequestListener, string][] = [
   ["redirect", (_, response) => response.writeHead(302, { location: "/other" }).end(), "unavailable"],
   ["pruned history", (_, response) => sendError(response, 410, "pruned"), "pruned"],
   ["invalid JSON", (_, response) => response.end("[".repeat(100_000)), "unverifiable"],
-  ["oversized body", (_, response) => response.write(" ".repeat(5 * 1024 * 1024)), "unverifiable"],
+  ["oversized body", (_, response) => response.write(" ".repeat(MAX_JSON_LENGTH + 1)), "unverifiable"],
 ];
 
 for (const [name, listener, code] of faultyListeners) {
@@ -206,7 +222,7 @@ test("invalid arguments and genesis files are rejected with the field name", asy
   assert.equal(createClient(endpoints, { networkId: genesis.networkId }).client.networkId, genesis.networkId);
   assert.throws(() => createClient(endpoints, { networkId: round1.hash }), /expected networkId/);
   assert.throws(() => createClient([]), /endpoints is empty/);
-  assert.throws(() => createClient(["localhost:80"]), /endpoint "localhost:80"/);
+  assert.throws(() => createClient(["localhost:80"]), /endpoints\[0\] is not/);
 
   const [first, second] = firstCommittee.document.members;
   assert.ok(first && second);

@@ -1,9 +1,8 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { type OracleClient, OracleError, type Snapshot } from "../src/index.js";
+import { type OracleClient, type Snapshot } from "../src/index.js";
 import { createCommittee, extendChain, firstCommittee, round1, secondCommittee, signRound } from "./support/chain.js";
-import { expectFailure } from "./support/known-bug.js";
-import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
+import { createCheckpoint, createClient, startMockNode } from "./support/mock-node.js";
 
 // BTC-USD is listed in round 3 only, and neither the genesis file nor a checkpoint holds that committee.
 const delistingCommittee = createCommittee(31, ["NIL-USD", "NEW-USD"], secondCommittee.hash);
@@ -12,7 +11,6 @@ const committees = [firstCommittee, secondCommittee, delistingCommittee, relisti
 const firstHandover = signRound(round1, 2, firstCommittee, { next: secondCommittee });
 const secondHandover = signRound(firstHandover, 3, secondCommittee, { next: delistingCommittee });
 const rounds = [round1, firstHandover, secondHandover, ...extendChain(secondHandover, delistingCommittee, [[4], [7], [8]])];
-const listings = [{ pair: "BTC-USD", status: "delisted", last_listed_round: 3 }];
 
 /** Starts a node that reports every unlisted pair of a round as delisted. */
 async function startClaimingNode(context: TestContext): Promise<string> {
@@ -57,24 +55,11 @@ test("a restarted client verifies a claimed delisting in a view and in a range",
 });
 
 test("an endpoint cannot deny a delisting at a time, or in the list of pairs", async (context) => {
-  const endpoints = [
-    await startMockNode(context, rounds, { committees }),
-    await startMockNode(context, rounds, { committees, listings }),
-  ];
+  const endpoints = [await startMockNode(context, rounds, { committees })];
   const timeMs = rounds[4]?.timestamp_ms ?? 0;
   await assert.rejects((await restartClient(context, endpoints)).getPriceAtTime("BTC-USD", timeMs), { code: "delisted" });
   const pairs = await (await restartClient(context, endpoints)).getPairs();
   assert.deepEqual(pairs.at(-1), { pair: "BTC-USD", status: "delisted", lastListedRound: 3 });
-});
-
-test("a failed search for delistings is repeated", async (context) => {
-  let isOverloaded = true;
-  const intercept: MockOptions["intercept"] = ({ pathname }, response) =>
-    isOverloaded && pathname === "/v1/pairs" && sendError(response, 503, "overloaded");
-  const client = await restartClient(context, [await startMockNode(context, rounds, { committees, listings, intercept })]);
-  await assert.rejects(client.getPrice("BTC-USD"), { code: "unknown_pair" });
-  isOverloaded = false;
-  await assert.rejects(client.getPrice("BTC-USD"), { code: "delisted" });
 });
 
 test("a pair that is listed again was delisted in between", async (context) => {
@@ -85,9 +70,10 @@ test("a pair that is listed again was delisted in between", async (context) => {
 });
 
 test("a first whole round knows the delistings before the checkpoint", async (context) => {
-  const endpoints = [await startMockNode(context, rounds, { committees, listings })];
+  const endpoints = [await startMockNode(context, rounds, { committees })];
   const reads: ((client: OracleClient) => Promise<Snapshot | undefined>)[] = [
     (client) => client.getLatestRound(),
+    async (client) => (await client.subscribe({ signal: context.signal }).next()).value,
     (client) => client.getRoundAtTime(rounds[4]?.timestamp_ms ?? 0),
     async (client) => (await client.getRounds(7, 1))[0],
   ];
@@ -95,12 +81,4 @@ test("a first whole round knows the delistings before the checkpoint", async (co
     const snapshot = await read(await restartClient(context, endpoints));
     assert.throws(() => snapshot?.getHistoricalPrice("BTC-USD"), { code: "delisted" });
   }
-});
-
-test("known: a subscription to all pairs calls a delisted pair unknown", async (context) => {
-  const client = await restartClient(context, [await startMockNode(context, rounds, { committees, listings })]);
-  const firstRound = client.subscribe({ signal: context.signal }).next();
-  const error = await firstRound.then(({ value }) => value.getPrice("BTC-USD")).catch((cause: unknown) => cause);
-  assert.ok(error instanceof OracleError, "expected an OracleError");
-  expectFailure(context, "KE25", error.code === "unknown_pair" ? error.message : undefined);
 });

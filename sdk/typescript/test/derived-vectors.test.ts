@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Averager } from "../src/chain/average.js";
+import { computeAverage } from "../src/chain/average.js";
 import { computeRate, findRoute } from "../src/chain/rate.js";
 import type { Header } from "../src/chain/schema.js";
 import { readVectors } from "./support/vectors.js";
@@ -22,13 +22,17 @@ test("averages equal those of the vectors", () => {
   const genesis = {
     periodMs: period_ms,
     maxAgeMs: 2 * period_ms + max_clock_skew_ms,
-    getQuoteTimeMs: ({ round, timestamp_ms }: Header) => Math.min(timestamp_ms, genesis_time_ms + round * period_ms),
+    getQuoteTimeMs: ({ round, timestamp_ms }: Pick<Header, "round" | "timestamp_ms">) =>
+      Math.min(timestamp_ms, genesis_time_ms + round * period_ms),
   };
   assert.ok(cases.length > 0);
   for (const { expected, rounds } of cases) {
-    const averager = new Averager(genesis, expected.pair, expected.from_ms, expected.to_ms);
-    for (const header of rounds) averager.addRound({ header, price: header.price ?? undefined, isListed: header.listed });
-    const { value, ...average } = averager.computeAverage();
+    const inputs = rounds.map(({ listed, price, round, timestamp_ms }) => ({
+      header: { round, timestamp_ms, incarnation: 0 },
+      price: price ?? undefined,
+      gapReason: listed ? ("no_price" as const) : ("not_listed" as const),
+    }));
+    const { value, ...average } = computeAverage(genesis, expected.pair, expected.from_ms, expected.to_ms, inputs);
     assert.deepEqual(convertKeys({ ...average, average: value }), { first_round: 0, last_round: 0, ...expected });
   }
 });

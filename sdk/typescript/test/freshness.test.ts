@@ -6,8 +6,18 @@ import { setTimeout } from "node:timers/promises";
 import type { EventChunk } from "../src/transport/endpoint.js";
 import { LatestEventReader } from "../src/transport/event-readers.js";
 import type { Round } from "../src/chain/schema.js";
-import { extendChain, firstCommittee, genesis, round1, signRound, validChain } from "./support/chain.js";
-import { createCheckpoint, createClient, formatEvents, sendError, startMockNode, startServer } from "./support/mock-node.js";
+import {
+  extendChain,
+  firstCommittee,
+  genesis,
+  listRounds,
+  round1,
+  round8,
+  signRound,
+  thirdCommittee,
+  validChain,
+} from "./support/chain.js";
+import { createClient, formatEvents, sendError, startMockNode, startServer } from "./support/mock-node.js";
 
 const laterRounds = extendChain(round1, firstCommittee, [[2], [3], [4]]);
 const timeout = 60_000;
@@ -57,7 +67,9 @@ test("waitForRound reads the socket before it returns a held round", { timeout }
 test("waitForRound waits for the next connection if the held round's successor is due", { timeout }, async (context) => {
   const connections = new EventEmitter();
   const acceptStream = async () => ((await once(connections, "stream")) as [ServerResponse])[0];
-  const url = await startMockNode(context, [round1], { sendEvents: (_, response) => connections.emit("stream", response) });
+  const url = await startMockNode(context, [round1, ...laterRounds], {
+    sendEvents: (_, response) => connections.emit("stream", response),
+  });
   const view = createClient([url], { now: () => genesis.getSampleTimeMs(3), requestTimeoutMs: timeout }).client.openView();
   context.after(() => {
     view.close();
@@ -126,6 +138,31 @@ test("a recent average that becomes stale during the read fails", async (context
   await assert.rejects(createClient([url], { now: () => nowMs }).client.getRecentAverage("OLD-USD", 100), { code: "stale" });
 });
 
+test("a recent average that outlasts its round moves to a newer one, and reads only the rounds in between", async (context) => {
+  const chain = [round1, ...extendChain(round1, firstCommittee, listRounds(2, 12))];
+  let roundCount = 8;
+  const firstTimesMs: number[] = [];
+  const url = await startMockNode(context, chain, {
+    selectBackend: ({ searchParams }) => {
+      if (searchParams.has("from_ms") && firstTimesMs.push(Number(searchParams.get("from_ms"))) === 1) roundCount = 12;
+      return chain.slice(0, roundCount);
+    },
+  });
+  const { client } = createClient([url], { now: () => genesis.getSampleTimeMs(roundCount) });
+  const { value, firstRound, lastRound } = await client.getRecentAverage("OLD-USD", 600);
+  assert.deepEqual([value, firstRound, lastRound], ["8.5", 6, 11]);
+  assert.deepEqual(firstTimesMs, [genesis.getSampleTimeMs(2), genesis.getSampleTimeMs(8)]);
+});
+
+test("a first read whose handovers outlast its round returns the next one", async (context) => {
+  const rounds = [...validChain];
+  const url = await startMockNode(context, rounds, {
+    intercept: ({ pathname }) => pathname === "/v1/handovers" && rounds.push(signRound(round8, 20, thirdCommittee)) < 0,
+  });
+  const { client, errors } = createClient([url], { now: () => rounds.at(-1)?.timestamp_ms ?? 0 });
+  assert.deepEqual([(await client.getPrice("BTC-USD")).round, errors], [20, []]);
+});
+
 for (const isHung of [true, false]) {
   test(
     `a read of a published round shares no earlier refusal beside a ${isHung ? "hung" : "failing"} endpoint`,
@@ -154,21 +191,6 @@ for (const isHung of [true, false]) {
     },
   );
 }
-
-test("an endpoint that failed to report its delistings is asked again", { timeout }, async (context) => {
-  let isOverloaded = true;
-  const complete = await startMockNode(context, validChain, {
-    listings: [{ pair: "OLD-USD", status: "delisted", last_listed_round: 2 }],
-    intercept: (_, response) => isOverloaded && sendError(response, 503, "overloaded"),
-  });
-  const checkpoint = await createCheckpoint(context, validChain);
-  const { client } = createClient([await startMockNode(context, validChain), complete], { checkpoint });
-  assert.equal((await client.getPairs()).length, 2);
-  isOverloaded = false;
-  const readClock = performance.now.bind(performance);
-  context.mock.method(performance, "now", () => readClock() + 60_000);
-  assert.equal((await client.getPairs()).length, 3);
-});
 
 test("the backlog of a failed connection lasts until its reader is closed", async () => {
   const chunks = (async function* () {

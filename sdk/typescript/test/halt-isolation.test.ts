@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
-import { StaleError } from "../src/util/errors.js";
+import { StaleError } from "../src/index.js";
 import { firstCommittee, round1, signRound } from "./support/chain.js";
 import { createClient, startMockNode, startServer } from "./support/mock-node.js";
 

@@ -2,15 +2,13 @@ import assert from "node:assert/strict";
 import type { ServerResponse } from "node:http";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { ForkError } from "../src/index.js";
+import { MAX_JSON_LENGTH } from "../src/chain/json.js";
 import * as chain from "./support/chain.js";
-import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
+import { createCheckpoint, createClient, sendError, startMockNode } from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";
 
-const { extendChain, firstCommittee, thirdCommittee, genesis, signRound, validChain, round1, round2, round6, round7, round8 } =
-  chain;
+const { extendChain, firstCommittee, genesis, setClock, signRound, validChain, round1, round2, round6, round7, round8 } = chain;
 const sendJson = (response: ServerResponse, value: unknown) => Boolean(response.end(JSON.stringify(value)));
-const setClock = (round: number) => ({ now: () => genesis.getSampleTimeMs(round) });
 
 const inflatedLists: [string, string][] = [
   ["numbers", `[${"0,".repeat(2_000_000)}0]`],
@@ -20,13 +18,13 @@ const inflatedLists: [string, string][] = [
 
 for (const [name, list] of inflatedLists) {
   test(`an inflated list is rejected before it is parsed: ${name}`, async (context) => {
-    for (const resource of ["rounds", "handovers", "committees", "pairs"]) {
+    for (const resource of ["rounds", "handovers", "committees", "prices"]) {
       const endpoint = await startMockNode(context, validChain, {
         intercept: ({ pathname }, response) => pathname.startsWith(`/v1/${resource}`) && Boolean(response.end(`{"a":${list}}`)),
       });
       const { client } = createClient([endpoint]);
       await assert.rejects(
-        resource === "pairs" ? client.getPairs() : client.getRounds(7, 2),
+        resource === "prices" ? client.getPairs() : client.getRounds(7, 2),
         /exceeds (200000 JSON values|\d+ characters)/,
       );
     }
@@ -98,7 +96,8 @@ test("large responses of history take turns, and do not delay a large latest rou
 
 test("a range whose rounds are larger than expected is read in smaller pages", async (context) => {
   const endpoint = await startMockNode(context, validChain, {
-    intercept: ({ searchParams }, response) => Number(searchParams.get("limit")) > 2 && sendJson(response, " ".repeat(5 << 20)),
+    intercept: ({ searchParams }, response) =>
+      Number(searchParams.get("limit")) > 2 && sendJson(response, " ".repeat(MAX_JSON_LENGTH)),
   });
   assert.equal((await createClient([endpoint]).client.getRounds(1, 100)).length, validChain.length);
 });
@@ -123,42 +122,6 @@ for (const [name, failRequest] of historyFailures) {
     },
   );
 }
-
-test("a branch check that ends after its read still stops the client", { timeout: 30_000 }, async (context) => {
-  const branch = [...validChain.slice(0, -1), ...extendChain(round7, thirdCommittee, [[8, { price: "666" }], [9], [10], [11]])];
-  let releaseAnswer: (() => void) | undefined;
-  const endpoint = await startMockNode(context, branch, {
-    intercept: ({ pathname }, response) => {
-      if (pathname === "/v1/rounds") releaseAnswer = () => sendJson(response, { rounds: [getItem(branch, -4)] });
-      return pathname === "/v1/rounds";
-    },
-  });
-  const checkpoint = await createCheckpoint(context, validChain);
-  const { client } = createClient([endpoint], { checkpoint, hedgeDelayMs: 100, requestTimeoutMs: 60_000, ...setClock(11) });
-  const snapshot = await client.getLatestRound();
-
-  while (releaseAnswer === undefined) await setTimeout(5);
-  releaseAnswer();
-  while (!((await client.getLatestRound().catch((error: unknown) => error)) instanceof ForkError)) await setTimeout(5);
-  assert.throws(() => snapshot.getPrice("BTC-USD"), ForkError);
-});
-
-test("a refused branch check is repeated with the next round", { timeout: 30_000 }, async (context) => {
-  const laterRounds = extendChain(round7, thirdCommittee, [[8, { price: "666" }], [9], [10], [11], [12]]);
-  const branch = [...validChain.slice(0, -1), ...laterRounds.slice(0, -1)];
-  let isOverloaded = true;
-  const endpoint = await startMockNode(context, branch, {
-    intercept: ({ pathname }, response) => pathname === "/v1/rounds" && isOverloaded && Boolean(response.writeHead(503).end()),
-  });
-  const checkpoint = await createCheckpoint(context, validChain);
-  const { client } = createClient([endpoint], { checkpoint, hedgeDelayMs: 20_000, requestTimeoutMs: 20_000, ...setClock(12) });
-  assert.equal((await client.getLatestRound()).round, 11);
-
-  isOverloaded = false;
-  branch.push(getItem(laterRounds, -1));
-  while (!((await client.getLatestRound().catch((error: unknown) => error)) instanceof ForkError))
-    await setTimeout(5, undefined, { signal: context.signal });
-});
 
 test("a view leaves an endpoint that claims a fork and never proves it", { timeout: 30_000 }, async (context) => {
   let checkCount = 0;
@@ -257,8 +220,8 @@ test("a linked round of a past term cannot have a later timestamp either", async
   const first = signRound(genesis.header, 1, firstCommittee, { header: { timestamp_ms: round8.timestamp_ms } });
   const rounds = [first, signRound(first, 2, firstCommittee, { next: chain.secondCommittee })];
   const checkpoint = await createCheckpoint(context, validChain);
-  const { client } = createClient([await startMockNode(context, rounds)], { checkpoint });
-  await assert.rejects(client.getRounds(1, 2), { code: "unverifiable", message: /round 1 has timestamp_ms/ });
+  const { client } = createClient([await startMockNode(context, [...rounds, round8])], { checkpoint });
+  await assert.rejects(client.getRounds(1, 2), { code: "unverifiable", message: /round 2 contradicts verified round 8/ });
 });
 
 test("an answer that is flagged as stale yields to a newer one, and is used if there is none", async (context) => {
@@ -279,15 +242,9 @@ test("a round that is both stale and unpriced is stale", async (context) => {
 test("a stale last price needs no answer of a second endpoint", async (context) => {
   let requestCount = 0;
   const second = await startMockNode(context, validChain, { intercept: () => ++requestCount < 0 });
-  const { client, errors } = createClient([await startMockNode(context, validChain), second]);
+  const { client, errors } = createClient([await startMockNode(context, validChain), second], {
+    checkpoint: await createCheckpoint(context, validChain),
+  });
   await assert.rejects(client.getLastPrice("OLD-USD"), { code: "stale", message: /round 2 / });
   assert.deepEqual([requestCount, errors], [0, []]);
-});
-
-test("one endpoint's denial does not hide a last price", async (context) => {
-  const denyLastPrice: MockOptions = {
-    intercept: ({ searchParams }, response) => searchParams.has("last_priced") && sendError(response, 404, "never_priced"),
-  };
-  const endpoints = [await startMockNode(context, validChain, denyLastPrice), await startMockNode(context, validChain)];
-  await assert.rejects(createClient(endpoints).client.getLastPrice("OLD-USD"), { code: "stale", message: /round 2 / });
 });

@@ -11,7 +11,15 @@ import {
   validChain,
 } from "./support/chain.js";
 import { Genesis } from "../src/chain/genesis.js";
-import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode, startServer } from "./support/mock-node.js";
+import {
+  createCheckpoint,
+  createClient,
+  type MockOptions,
+  refuseRequests,
+  sendError,
+  startMockNode,
+  startServer,
+} from "./support/mock-node.js";
 
 const unpricedRounds = extendChain(round1, firstCommittee, [
   [2, { price: null }],
@@ -91,10 +99,9 @@ test("the whole round proves an unlisted pair on a node that is syncing or start
 });
 
 test("a short page is returned only if no endpoint has a longer one", async (context) => {
-  // Without a handover, round 1 needs no hash links from the endpoint that refuses.
   const singleTerm = [round1, ...extendChain(round1, firstCommittee, [[2], [8]])];
   const lagging = await startMockNode(context, [round1]);
-  const refusing = await startServer(context, (_, response) => sendError(response, 503, "overloaded"));
+  const refusing = await startMockNode(context, singleTerm, refuseRequests(/rounds|prices/));
   for (const [rounds, other, roundCount] of [
     [validChain, await startMockNode(context, validChain), 6],
     [singleTerm, refusing, 1],
@@ -105,18 +112,16 @@ test("a short page is returned only if no endpoint has a longer one", async (con
 });
 
 test("a lagging endpoint is unavailable for a last price, not unverifiable", async (context) => {
-  const withoutRanges = await startMockNode(context, unpricedRounds, {
-    intercept: ({ pathname }, response) => pathname === "/v1/rounds" && sendError(response, 503, "overloaded"),
-  });
-  const { client } = createClient([withoutRanges, await startMockNode(context, [round1])], { now });
+  const refusing = await startMockNode(context, unpricedRounds, refuseRequests(/round=|history/));
+  const { client } = createClient([refusing, await startMockNode(context, [round1])], { now });
   await assert.rejects(client.getLastPrice("OLD-USD"), { code: "unavailable" });
 });
 
 test("a pair that gets its price back during getLastPrice fails no endpoint", async (context) => {
   const rounds = [round1, ...unpricedRounds];
   const first = await startMockNode(context, rounds, {
-    intercept: ({ pathname }, response) => {
-      if (pathname !== "/v1/rounds") return false;
+    intercept: ({ searchParams }, response) => {
+      if (!searchParams.has("round")) return false;
       rounds.push(signRound(rounds.at(-1) ?? round1, 4, firstCommittee));
       void client.getLatestRound().then(() => sendError(response, 503, "overloaded"));
       return true;

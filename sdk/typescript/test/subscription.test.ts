@@ -3,6 +3,7 @@ import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Genesis } from "../src/chain/genesis.js";
+import { MAX_JSON_LENGTH } from "../src/chain/json.js";
 import type { OracleClient, SubscribeOptions } from "../src/index.js";
 import type { Checkpoint, Round } from "../src/chain/schema.js";
 import {
@@ -23,7 +24,14 @@ import {
   validChain,
 } from "./support/chain.js";
 import { collectUntil } from "./support/collect.js";
-import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
+import {
+  createCheckpoint,
+  createClient,
+  type MockOptions,
+  refuseRequests,
+  sendError,
+  startMockNode,
+} from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";
 
 const allRounds = validChain.map(({ round }) => round);
@@ -55,7 +63,7 @@ const faultyStreams: [string, Round[], MockOptions, RegExp][] = [
   [
     "oversized event",
     [],
-    { sendEvents: (_, response) => response.write(`data: ${"x".repeat(5 * 1024 * 1024)}`) },
+    { sendEvents: (_, response) => response.write(`data: ${"x".repeat(MAX_JSON_LENGTH + 1)}`) },
     /invalid event stream/,
   ],
   ["stale rounds slower than the period", validChain, { sendEvents: sendSlowly }, /too slow/],
@@ -95,13 +103,13 @@ test("subscription from a skipped round starts at the next published one", async
 });
 
 test("subscription to the latest round rejects a stale or replayed start", async (context) => {
-  const endpoints = [await startMockNode(context, [round1]), await startMockNode(context, validChain)];
+  const endpoints = [await startMockNode(context, [round1, round2]), await startMockNode(context, validChain)];
   const first = createClient(endpoints);
   assert.deepEqual(await collectRounds(first.client, {}), [8]);
   assert.equal(getItem(first.errors, 0).code, "stale");
   const second = createClient(endpoints, { checkpoint: first.client.exportCheckpoint() });
   assert.deepEqual(await collectRounds(second.client, {}), [8]);
-  assert.match(getItem(second.errors, 0).message, /replayed round 1/);
+  assert.match(getItem(second.errors, 0).message, /latest round 2 is behind/);
 });
 
 test("subscription returns to the preferred endpoint once that works again", { timeout: 60_000 }, async (context) => {
@@ -144,6 +152,15 @@ test("subscription throws for a wrong genesis file or an unlisted pair", async (
     code: "unknown_pair",
     pair: "ZZZ-USD",
   });
+});
+
+test("a subscription starts although its endpoint refuses one of its pairs, which is delisted", async (context) => {
+  const { client } = createClient([
+    await startMockNode(context, validChain, refuseRequests(/stream.*OLD-USD/, 404, "unknown_pair")),
+  ]);
+  const snapshot = getItem(await collectUntil(client.subscribe({ pairs: ["BTC-USD", "OLD-USD"] }), () => true), 0);
+  assert.equal(snapshot.getPrice("BTC-USD").value, "8");
+  assert.throws(() => snapshot.getPrice("OLD-USD"), { code: "delisted" });
 });
 
 test("leaving the loop or aborting closes the connection", { timeout: 60_000 }, async (context) => {

@@ -9,11 +9,21 @@ import { collectUntil } from "./support/collect.js";
 import { createCheckpoint, createClient, sendError, startMockNode } from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";
 
-const { extendChain, firstCommittee, secondCommittee, thirdCommittee, genesis, signRound, validChain, round1, round7, round8 } =
-  chain;
+const {
+  extendChain,
+  firstCommittee,
+  secondCommittee,
+  thirdCommittee,
+  genesis,
+  setClock,
+  signRound,
+  validChain,
+  round1,
+  round7,
+  round8,
+} = chain;
 const DAY_MS = 86_400_000;
 const commonRounds = validChain.slice(0, -1);
-const setClock = (round: number) => ({ now: () => genesis.getSampleTimeMs(round) });
 
 test("a round in the future of the local clock is no current price", async (context) => {
   const endpoints = [await startMockNode(context, validChain)];
@@ -70,13 +80,23 @@ test("a checkpoint of format 1 loads, and gains its certificate", async (context
   assert.equal(client.exportCheckpoint(), checkpoint);
 });
 
-test("a verified pending handover ends the old committee's term", async (context) => {
-  const pending = signRound(round1, 2, firstCommittee, {
-    header: { pending_committee_hash: secondCommittee.hash, activation_round: 5 },
+test("in format 1, a verified pending handover ends the old committee's term", async (context) => {
+  const header = { format_version: 1 } as const;
+  const first = signRound(genesis.header, 1, firstCommittee, { header });
+  const pending = signRound(first, 2, firstCommittee, {
+    header: { ...header, pending_committee_hash: secondCommittee.hash, activation_round: 5 },
   });
-  const checkpoint = await createCheckpoint(context, [round1, pending]);
+  const checkpoint = await createCheckpoint(context, [first, pending]);
   const readLatest = async (lastRounds: [number][]) => {
-    const rounds = [round1, pending, ...extendChain(pending, firstCommittee, lastRounds)];
+    const rounds = [
+      first,
+      pending,
+      ...extendChain(
+        pending,
+        firstCommittee,
+        lastRounds.map(([round]) => [round, { header }]),
+      ),
+    ];
     return createClient([await startMockNode(context, rounds)], { checkpoint, ...setClock(5) }).client.getLatestRound();
   };
   assert.equal((await readLatest([[3], [4]])).round, 4);
@@ -163,7 +183,7 @@ for (const trustExpiredCheckpoint of [false, true]) {
     });
     await client.getPriceAt("OLD-USD", 1);
     rounds[0] = forgedRound;
-    const message = trustExpiredCheckpoint ? /contradicts/ : /round 2 does not extend round 1/;
+    const message = /round 1 contradicts verified round 8/;
     await assert.rejects(client.getPriceAt("OLD-USD", 1), { code: "unverifiable", message });
     assert.equal((await client.getPrice("BTC-USD")).value, "8");
   });
@@ -179,27 +199,28 @@ for (const trustExpiredCheckpoint of [false, true]) {
       ...setClock(10),
     });
     const forgedRead = client.getPriceAt("OLD-USD", 1);
-    await (trustExpiredCheckpoint ? forgedRead : assert.rejects(forgedRead, { code: "unavailable" }));
+    await assert.rejects(forgedRead, { code: "unavailable" });
     rounds.splice(0, 1, ...honestRounds);
     assert.equal((await client.getRounds(7, 3)).length, 3);
     assert.equal((await client.getPriceAt("BTC-USD", 7)).value, "7");
   });
 }
 
-test("a node's proof of a fork at a handover stops a client on either branch", async (context) => {
+test("a node's proof of a fork at a handover stops a client on either branch, until those keys have retired", async (context) => {
   const lateHandover = signRound(round1, 3, firstCommittee, { next: secondCommittee });
   const forks = [{ stored: chain.round2, conflicting: lateHandover }];
   const alarmed = await startMockNode(context, validChain, {
     intercept: ({ pathname }, response) => {
       if (pathname === "/v1/forks") return Boolean(response.end(JSON.stringify({ forks })));
-      return pathname.startsWith("/v1/prices") && sendError(response, 503, "fork");
+      return /prices|latest/.test(pathname) && sendError(response, 503, "fork");
     },
   });
   const branch = [round1, lateHandover, ...extendChain(lateHandover, secondCommittee, [[7], [8]])];
   for (const rounds of [validChain, branch]) {
-    const { client } = createClient([alarmed, await startMockNode(context, rounds)], {
-      checkpoint: await createCheckpoint(context, rounds),
-    });
-    await assert.rejects(client.getPrice("BTC-USD"), ForkError);
+    const urls = [alarmed, await startMockNode(context, rounds)];
+    const atHandover = createClient(urls, { checkpoint: await createCheckpoint(context, rounds.slice(0, 2)) });
+    await assert.rejects(atHandover.client.getPrice("BTC-USD"), ForkError);
+    const afterHandover = createClient(urls, { checkpoint: await createCheckpoint(context, rounds) });
+    assert.equal((await afterHandover.client.getPrice("BTC-USD")).round, 8);
   }
 });

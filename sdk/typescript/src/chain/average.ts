@@ -1,3 +1,4 @@
+import { OracleError } from "../util/errors.js";
 import { ExactDecimal, formatQuotient } from "./decimal.js";
 import type { Genesis } from "./genesis.js";
 import type { Header } from "./schema.js";
@@ -6,7 +7,7 @@ import type { Header } from "./schema.js";
 export interface Gap {
   fromMs: number;
   toMs: number;
-  reason: "before_first_round" | "not_listed" | "no_price" | "skipped" | "stale";
+  reason: "before_first_round" | "not_listed" | "no_price" | "skipped" | "stale" | "unknown";
 }
 
 /** The time-weighted mean of one pair over the covered part of the window from `fromMs` up to but excluding `toMs`. */
@@ -25,72 +26,57 @@ export interface Average {
   lastRound: number;
 }
 
+/** Certified: the pair had no price in part of the window. `average` covers the rest, and lists the gaps. */
+export class GapError extends OracleError {
+  readonly code = "incomplete";
+  constructor(readonly average: Average) {
+    super(`pair ${average.pair} has a price for ${average.coveredMs} ms of the window of ${average.toMs - average.fromMs} ms`);
+  }
+}
+
+type Schedule = Pick<Genesis, "periodMs" | "maxAgeMs" | "getQuoteTimeMs">;
+
 export interface AverageInput {
-  header: Header;
+  header: Pick<Header, "round" | "timestamp_ms" | "incarnation">;
   price: string | undefined;
-  isListed: boolean;
+  /** Applies if there is no price. */
+  gapReason: Gap["reason"];
 }
 
 /**
- * Computes an Average from consecutive published rounds. A round's price holds from its timestamp until the next
- * round's, but only for one period if rounds were skipped in between, and never once it is stale.
+ * Takes the consecutive rounds from one at or before `fromMs`, or the chain's first, to one at or after `toMs`. A round's price holds
+ * from its timestamp until the next round's, but only for one period if rounds are missing in between, and never once it is stale.
  */
-export class Averager {
-  readonly #average: Omit<Average, "value">;
-  #weightedSum = new ExactDecimal(0);
-  #previous: AverageInput | undefined;
+export function computeAverage(genesis: Schedule, pair: string, fromMs: number, toMs: number, inputs: AverageInput[]): Average {
+  const average = { pair, fromMs, toMs, coveredMs: 0, gaps: [] as Gap[], roundCount: 0, firstRound: 0, lastRound: 0 };
+  const addGap = (startMs: number, endMs: number, reason: Gap["reason"]) => {
+    const gap = { fromMs: Math.max(startMs, fromMs), toMs: Math.min(endMs, toMs), reason };
+    if (gap.fromMs >= gap.toMs) return;
+    const lastGap = average.gaps.at(-1);
+    if (lastGap?.reason === reason && lastGap.toMs === gap.fromMs) lastGap.toMs = gap.toMs;
+    else average.gaps.push(gap);
+  };
 
-  constructor(
-    private readonly genesis: Pick<Genesis, "periodMs" | "maxAgeMs" | "getQuoteTimeMs">,
-    pair: string,
-    fromMs: number,
-    toMs: number,
-  ) {
-    this.#average = { pair, fromMs, toMs, coveredMs: 0, gaps: [], roundCount: 0, firstRound: 0, lastRound: 0 };
-  }
-
-  /** The first round must be the newest one with a timestamp of at most `fromMs`, or the chain's first. */
-  addRound(input: AverageInput): void {
-    const { genesis } = this;
-    const previous = this.#previous;
-    const endMs = input.header.timestamp_ms;
-    this.#previous = input;
-    if (previous?.price === undefined) {
-      const reason = previous === undefined ? "before_first_round" : previous.isListed ? "no_price" : "not_listed";
-      this.#addGap(previous?.header.timestamp_ms ?? 0, endMs, reason);
-      return;
+  let weightedSum = new ExactDecimal(0);
+  for (const [index, { header: next }] of inputs.entries()) {
+    const input = inputs[index - 1];
+    if (input?.price === undefined) {
+      addGap(input?.header.timestamp_ms ?? 0, next.timestamp_ms, input?.gapReason ?? "before_first_round");
+      continue;
     }
-    const { round, timestamp_ms: startMs } = previous.header;
-    const hasSkippedRounds = input.header.round > round + 1;
-    const staleTimeMs = genesis.getQuoteTimeMs(previous.header) + genesis.maxAgeMs;
-    const expiryMs = Math.max(startMs, Math.min(staleTimeMs, hasSkippedRounds ? startMs + genesis.periodMs : Infinity));
-    this.#addPrice(startMs, Math.min(expiryMs, endMs), previous.price, round);
-    this.#addGap(expiryMs, endMs, hasSkippedRounds ? "skipped" : "stale");
-  }
+    const { round, timestamp_ms: startMs } = input.header;
+    const hasMissingRounds = next.round > round + 1;
+    const staleTimeMs = genesis.getQuoteTimeMs(input.header) + genesis.maxAgeMs;
+    const expiryMs = Math.max(startMs, Math.min(staleTimeMs, hasMissingRounds ? startMs + genesis.periodMs : Infinity));
+    addGap(expiryMs, next.timestamp_ms, next.incarnation > round + 1 ? "unknown" : hasMissingRounds ? "skipped" : "stale");
 
-  /** It is final once a round at or after the end of the window was added. */
-  computeAverage(): Average {
-    const { coveredMs } = this.#average;
-    return { ...this.#average, value: coveredMs > 0 ? formatQuotient(this.#weightedSum, coveredMs) : undefined };
-  }
-
-  #addPrice(startMs: number, endMs: number, price: string, round: number): void {
-    const average = this.#average;
-    const durationMs = Math.min(endMs, average.toMs) - Math.max(startMs, average.fromMs);
-    if (durationMs <= 0) return;
-    this.#weightedSum = this.#weightedSum.plus(new ExactDecimal(price).times(durationMs));
+    const durationMs = Math.min(expiryMs, next.timestamp_ms, toMs) - Math.max(startMs, fromMs);
+    if (durationMs <= 0) continue;
+    weightedSum = weightedSum.plus(new ExactDecimal(input.price).times(durationMs));
     average.coveredMs += durationMs;
     average.roundCount++;
     average.firstRound ||= round;
     average.lastRound = round;
   }
-
-  #addGap(startMs: number, endMs: number, reason: Gap["reason"]): void {
-    const { gaps, fromMs, toMs } = this.#average;
-    const gap = { fromMs: Math.max(startMs, fromMs), toMs: Math.min(endMs, toMs), reason };
-    if (gap.fromMs >= gap.toMs) return;
-    const lastGap = gaps.at(-1);
-    if (lastGap?.reason === reason && lastGap.toMs === gap.fromMs) lastGap.toMs = gap.toMs;
-    else gaps.push(gap);
-  }
+  return { ...average, value: average.coveredMs > 0 ? formatQuotient(weightedSum, average.coveredMs) : undefined };
 }

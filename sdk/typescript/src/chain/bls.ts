@@ -1,6 +1,6 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { yieldToEventLoop } from "../util/cancellation.js";
+import { type Signal, yieldToEventLoop } from "../util/cancellation.js";
 import { UnverifiableError } from "../util/errors.js";
 
 export const SIGNATURE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -26,7 +26,7 @@ function decodePublicKey(hex: string): PublicKey {
 }
 
 /** Decodes the keys for `verifyAggregate`, which would block the event loop for all of them at once. */
-export async function preloadPublicKeys(publicKeys: string[], signal: AbortSignal | undefined): Promise<void> {
+export async function preloadPublicKeys(publicKeys: string[], signal: Signal): Promise<void> {
   for (const hex of publicKeys.filter((key) => !decodedKeys.has(key))) {
     decodePublicKey(hex);
     await yieldToEventLoop(signal);

@@ -1,11 +1,13 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { POSSESSION_TAG, verifyAggregate } from "./bls.js";
-import { encodeList, encodeTag, encodeText, encodeU16, encodeU64, hashBytes } from "./encoding.js";
+import { encodeList, encodeTag, encodeText, encodeU16, encodeU64, hashBytes, hashKeccak } from "./encoding.js";
 import { UnverifiableError } from "../util/errors.js";
 import type { CommitteeDocument } from "./schema.js";
+import { computeRoot } from "./tree.js";
 
 type Member = CommitteeDocument["members"][number];
+type FormerPair = NonNullable<CommitteeDocument["former_pairs"]>[number];
 
 const sumWeights = (members: Member[]) => members.reduce((sum, member) => sum + BigInt(member.weight), 0n);
 
@@ -22,13 +24,73 @@ function checkUnique(field: string, values: string[]): void {
   }
 }
 
+/** Returns the listed and former pairs in the order of their IDs. In version 1, the ID of a pair is its index. */
+function listPairsById(document: CommitteeDocument): string[] {
+  const {
+    protocol_version: version,
+    pairs,
+    pair_ids: ids,
+    tolerances_bps: tolerances,
+    former_pairs: formerPairs,
+    bls_key_sum: keySum,
+  } = document;
+  if (version === 1 && (ids ?? tolerances ?? formerPairs ?? keySum) === undefined) return pairs;
+  if (version === 1 || ids?.length !== pairs.length || tolerances?.length !== pairs.length || keySum === undefined)
+    throw new UnverifiableError(`pair_ids, tolerances_bps, former_pairs or bls_key_sum does not fit protocol_version ${version}`);
+  const entries = [...pairs.map((pair, index) => ({ pair, pair_id: ids[index] ?? 0 })), ...(formerPairs ?? [])];
+  entries.sort((left, right) => left.pair_id - right.pair_id);
+  if (entries.some(({ pair_id }, index) => pair_id !== index))
+    throw new UnverifiableError(`the committee's pair IDs are not 0 to ${entries.length - 1}, each once`);
+  return entries.map(({ pair }) => pair);
+}
+
+function hashCommittee(document: CommitteeDocument, pairsById: string[]): Uint8Array {
+  const {
+    protocol_version: version,
+    members,
+    pair_ids: ids = [],
+    tolerances_bps: tolerances = [],
+    former_pairs: formerPairs = [],
+  } = document;
+  const tag = encodeTag(version, "committee");
+  const commonFields = concatBytes(
+    encodeU16(version),
+    hexToBytes(document.previous_hash),
+    encodeU64(document.expiry_round),
+    encodeList(members.map(encodeMember)),
+    encodeList(document.pairs.map(encodeText)),
+  );
+  if (version === 1) return hashBytes(tag, commonFields);
+
+  const keySum = hexToBytes(document.bls_key_sum ?? "");
+  const listings = ids.map((id, index) => concatBytes(encodeU16(id), encodeU16(tolerances[index] ?? 0)));
+  const delistings = formerPairs.map((former) =>
+    concatBytes(encodeText(former.pair), encodeU16(former.pair_id), hexToBytes(former.committee_hash)),
+  );
+  const keyLeaves = members.map((member) => hashKeccak(encodeU64(member.weight), hexToBytes(member.bls_public_key)));
+  const pairLeaves = pairsById.map((pair) => hashKeccak(utf8ToBytes(pair)));
+  return hashKeccak(
+    tag,
+    encodeU16(members.length),
+    encodeU64(sumWeights(members)),
+    keySum,
+    computeRoot(keyLeaves, hashKeccak),
+    encodeU16(pairsById.length),
+    computeRoot(pairLeaves, hashKeccak),
+    hashBytes(tag, commonFields, concatBytes(...listings), encodeList(delistings), keySum),
+  );
+}
+
 /** A structurally valid committee document, with its hash. */
 export class Committee {
   readonly hash: string;
+  readonly version: number;
   readonly members: Member[];
   readonly pairs: string[];
   readonly pairIndexes: ReadonlyMap<string, number>;
+  readonly formerPairs: ReadonlyMap<string, FormerPair>;
   readonly totalWeight: bigint;
+  readonly #pairIds: ReadonlyMap<string, number>;
 
   constructor(document: CommitteeDocument) {
     const { members, pairs } = document;
@@ -36,7 +98,11 @@ export class Committee {
     this.pairs = pairs;
     this.pairIndexes = new Map(pairs.map((pair, index) => [pair, index]));
     this.totalWeight = sumWeights(members);
-    checkUnique("pair", pairs);
+    this.version = document.protocol_version;
+    this.formerPairs = new Map(document.former_pairs?.map((former) => [former.pair, former]));
+    const pairsById = listPairsById(document);
+    this.#pairIds = pairsById === pairs ? this.pairIndexes : new Map(pairsById.map((pair, id) => [pair, id]));
+    checkUnique("pair", pairsById);
     for (const field of ["name", "public_key", "bls_public_key"] as const) {
       const values = members.map((member) => member[field].toLowerCase());
       checkUnique(field, values);
@@ -48,16 +114,16 @@ export class Committee {
         throw new UnverifiableError(`member ${name} has weight ${weight}, a third or more of the total ${this.totalWeight}`);
       }
     }
-    this.hash = bytesToHex(
-      hashBytes(
-        encodeTag("committee"),
-        encodeU16(document.protocol_version),
-        hexToBytes(document.previous_hash),
-        encodeU64(document.expiry_round),
-        encodeList(members.map(encodeMember)),
-        encodeList(pairs.map(encodeText)),
-      ),
-    );
+    this.hash = bytesToHex(hashCommittee(document, pairsById));
+  }
+
+  get pairIdCount(): number {
+    return this.#pairIds.size;
+  }
+
+  /** Returns the permanent ID of a listed or former pair. */
+  findPairId(pair: string): number | undefined {
+    return this.#pairIds.get(pair);
   }
 
   /** Verifies each Ed25519 key and proof of possession. Without the proofs, one rogue key could forge an aggregate signature. */

@@ -3,7 +3,7 @@ import { Committee } from "./committee.js";
 import { encodeTag, encodeText, encodeU64, hashBytes, ZERO_HASH } from "./encoding.js";
 import { UnverifiableError } from "../util/errors.js";
 import { parseFile } from "./json.js";
-import { type GenesisDocument, genesisSchema, type Header } from "./schema.js";
+import { FORMAT_1_DEFAULTS, type GenesisDocument, genesisSchema, type Header } from "./schema.js";
 
 /** A parsed genesis file: the root of trust. */
 export class Genesis {
@@ -33,7 +33,7 @@ export class Genesis {
     const parameters = [document.genesis_time_ms, document.period_ms, document.epoch_rounds, document.max_clock_skew_ms];
     this.networkId = bytesToHex(
       hashBytes(
-        encodeTag("genesis"),
+        encodeTag(1, "genesis"),
         encodeText(document.network_name),
         ...parameters.map(encodeU64),
         hexToBytes(this.committee.hash),
@@ -56,6 +56,7 @@ export class Genesis {
       counted: "",
       suspected: "",
       results_root: ZERO_HASH,
+      ...FORMAT_1_DEFAULTS,
     };
   }
 
@@ -73,7 +74,7 @@ export class Genesis {
   }
 
   /** Returns the time from which a round's age counts. Faulty members can move `timestamp_ms` past the samples behind the prices. */
-  getQuoteTimeMs(header: Header): number {
+  getQuoteTimeMs(header: Pick<Header, "round" | "timestamp_ms">): number {
     return Math.min(header.timestamp_ms, this.getSampleTimeMs(header.round));
   }
 }

@@ -1,52 +1,88 @@
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { SIGNATURE_TAG, verifyAggregate } from "./bls.js";
 import type { Committee } from "./committee.js";
-import { encodeBytes, encodeTag, encodeU16, encodeU32, encodeU64, encodeU8, hashBytes, ZERO_HASH } from "./encoding.js";
+import {
+  encodeBytes,
+  encodeTag,
+  encodeU16,
+  encodeU32,
+  encodeU64,
+  encodeU8,
+  hashBytes,
+  hashKeccak,
+  ZERO_HASH,
+} from "./encoding.js";
 import { UnverifiableError } from "../util/errors.js";
 import type { CertifiedHeader, Header, TrustedHeader } from "./schema.js";
 
 const VOTE_KINDS = { notarize: 1, nullify: 2, finalize: 3 };
 
-export function hashHeader(header: Header): string {
-  return bytesToHex(
-    hashBytes(
-      encodeTag("header"),
-      encodeU16(header.format_version),
-      hexToBytes(header.network_id),
-      encodeU64(header.height),
-      encodeU64(header.round),
-      encodeU64(header.previous_round),
-      hexToBytes(header.previous_hash),
-      encodeU64(header.timestamp_ms),
-      hexToBytes(header.committee_hash),
-      hexToBytes(header.next_committee_hash),
-      hexToBytes(header.pending_committee_hash),
-      encodeU64(header.activation_round),
-      hexToBytes(header.seal_hash),
-      ...[header.sealed, header.counted, header.suspected].map((bitmap) => encodeBytes(hexToBytes(bitmap))),
-      hexToBytes(header.results_root),
-    ),
-  );
-}
+type Vote = Pick<CertifiedHeader["certificate"], "kind" | "view" | "incarnation">;
 
-export function encodeVoteMessage(header: Header, vote: Pick<CertifiedHeader["certificate"], "kind" | "view">): Uint8Array {
-  return concatBytes(
-    encodeTag("vote"),
+export function hashHeader(header: Header): string {
+  const tag = encodeTag(header.format_version, "header");
+  const commonFields = concatBytes(
+    encodeU16(header.format_version),
     hexToBytes(header.network_id),
     encodeU64(header.height),
-    encodeU8(VOTE_KINDS[vote.kind]),
-    encodeU32(vote.view),
-    hexToBytes(hashHeader(header)),
+    encodeU64(header.round),
+    encodeU64(header.previous_round),
+    hexToBytes(header.previous_hash),
+    encodeU64(header.timestamp_ms),
+    hexToBytes(header.committee_hash),
+    hexToBytes(header.next_committee_hash),
+    hexToBytes(header.pending_committee_hash),
+    encodeU64(header.activation_round),
+    hexToBytes(header.seal_hash),
+    ...[header.sealed, header.counted, header.suspected].map((bitmap) => encodeBytes(hexToBytes(bitmap))),
+    hexToBytes(header.results_root),
+  );
+  if (header.format_version === 1) return bytesToHex(hashBytes(tag, commonFields));
+
+  const previousTimestamp = encodeU64(header.previous_timestamp_ms);
+  const innerHash = hashBytes(
+    tag,
+    commonFields,
+    encodeU64(header.incarnation),
+    previousTimestamp,
+    hexToBytes(header.history_root),
+  );
+  const flags = encodeU8(Number(header.counted === header.sealed) + 2 * Number(isHandover(header)));
+  const [round, timestamp] = [encodeU64(header.round), encodeU64(header.timestamp_ms)];
+  return bytesToHex(hashKeccak(tag, round, timestamp, previousTimestamp, flags, hexToBytes(header.results_root), innerHash));
+}
+
+/** The vote of a restart finalizes its base at height 0 of the new incarnation, in format 2 whatever that of the base. */
+export function encodeVoteMessage(header: Header, { kind, view, incarnation = 0 }: Vote): Uint8Array {
+  const isRestart = kind === "restart";
+  const version = isRestart ? 2 : header.format_version;
+  const hash = hexToBytes(hashHeader(header));
+  return concatBytes(
+    encodeTag(version, "vote"),
+    hexToBytes(header.network_id),
+    ...(version === 1 ? [] : [hexToBytes(header.committee_hash), encodeU64(isRestart ? incarnation : header.incarnation)]),
+    encodeU64(isRestart ? 0 : header.height),
+    encodeU8(VOTE_KINDS[isRestart ? "finalize" : kind]),
+    encodeU32(view),
+    isRestart ? hashBytes(encodeTag(version, "restart"), hash) : hash,
   );
 }
 
-/** Verifies that the certificate makes `header` final under `committee`, the one that `committee_hash` names. */
+/** Reports whether `header` is the base of a restart, with that restart's certificate in place of its own. */
+export const isUncertified = (header: CertifiedHeader) => header.certificate.kind === "restart";
+
+/** Reports whether the parent of `header` is the base of a restart. */
+export const followsRestart = (header: Header) => header.incarnation > header.previous_round;
+
+/** Verifies that the certificate makes `header` final, or the base of a restart, under the `committee` that `committee_hash` names. */
 export function verifyCertificate(header: CertifiedHeader, committee: Committee): void {
-  const { kind, view, signers, signature } = header.certificate;
+  const { kind, view, signers, signature, incarnation = 0 } = header.certificate;
   const hasFastFinality = kind === "notarize" && view === 0 && header.counted === header.sealed;
-  if (kind !== "finalize" && !hasFastFinality) {
+  if (kind !== "finalize" && kind !== "restart" && !hasFastFinality) {
     throw new UnverifiableError(`round ${header.round} is not final with a ${kind} certificate of view ${view}`);
   }
+  if (kind === "restart" ? incarnation <= header.round : incarnation > 0)
+    throw new UnverifiableError(`round ${header.round} has a ${kind} certificate with incarnation ${incarnation}`);
   if (
     !verifyAggregate(signature, encodeVoteMessage(header, header.certificate), committee.selectQuorumKeys(signers), SIGNATURE_TAG)
   ) {
@@ -54,7 +90,13 @@ export function verifyCertificate(header: CertifiedHeader, committee: Committee)
   }
 }
 
+/** Checks that `hash` covers every other field of `header`, apart from the certificate. */
 export function checkHash(header: CertifiedHeader): void {
+  if (
+    header.format_version === 1 &&
+    (header.incarnation > 0 || header.previous_timestamp_ms > 0 || header.history_root !== ZERO_HASH)
+  )
+    throw new UnverifiableError(`round ${header.round} has format_version 1, and a field of format 2`);
   const hash = hashHeader(header);
   if (hash !== header.hash) throw new UnverifiableError(`round ${header.round} has hash ${header.hash}, expected ${hash}`);
 }
@@ -67,7 +109,10 @@ function isChildOf(header: Header, parent: TrustedHeader): boolean {
     header.previous_round === parent.round &&
     header.round > parent.round &&
     header.previous_hash === parent.hash &&
-    header.committee_hash === parent.next_committee_hash
+    header.committee_hash === parent.next_committee_hash &&
+    header.format_version >= parent.format_version &&
+    header.incarnation <= header.round &&
+    (header.incarnation === parent.incarnation || followsRestart(header))
   );
 }
 
@@ -77,10 +122,13 @@ export function checkExtends(header: Header, parent: TrustedHeader): void {
 
 /**
  * Reports whether `earlier` proves that its own committee, which `later` names, had handed over before `later`.
- * A pending handover happens in the first published round from `activation_round - 1` on.
+ * In format 1, a pending handover always happens in the first published round from `activation_round - 1` on.
  */
 export function provesRetirement(earlier: Header, later: Header): boolean {
-  const isPendingDue = earlier.pending_committee_hash !== ZERO_HASH && later.previous_round + 1 >= earlier.activation_round;
+  const isPendingDue =
+    later.format_version === 1 &&
+    earlier.pending_committee_hash !== ZERO_HASH &&
+    later.previous_round + 1 >= earlier.activation_round;
   return later.round > earlier.round && later.committee_hash === earlier.committee_hash && (isHandover(earlier) || isPendingDue);
 }
 
@@ -90,6 +138,7 @@ export function findContradiction(first: TrustedHeader, second: TrustedHeader): 
   const heightGap = higher.height - lower.height;
   if (heightGap === 0) return lower.hash === higher.hash ? undefined : `their hashes are ${first.hash} and ${second.hash}`;
   if (heightGap <= 2) return isChildOf(higher, lower) ? undefined : "the higher one does not extend the lower one";
+  if (higher.format_version < lower.format_version) return "the higher one has an older format";
   if (higher.round <= higher.previous_round || higher.previous_round <= lower.round)
     return `the higher one follows round ${higher.previous_round}`;
   if (higher.previous_round - lower.round < Math.floor(heightGap / 2) - 1)

@@ -1,26 +1,32 @@
 import { isSafeNumber, parse as parseLosslessJson } from "lossless-json";
 import * as v from "valibot";
-import { UnverifiableError } from "../util/errors.js";
-import { MAX_MEMBER_COUNT } from "./schema.js";
+import { UnsupportedFormatError, UnverifiableError } from "../util/errors.js";
+import { MAX_FORMAT_VERSION, MAX_MEMBER_COUNT } from "./schema.js";
 
-/** Bounds one response or stream event, in characters. A round of 16,384 pairs needs at most 3.5 Mi. */
-export const MAX_JSON_LENGTH = 4 * 1024 * 1024;
-/** Bounds the memory and the time of JSON.parse, which the length alone does not. A round of 16,384 pairs has 115,000 values. */
+/** Bounds one response or stream event, in characters. A round of 16,384 pairs needs at most 5.8 Mi. */
+export const MAX_JSON_LENGTH = 6 * 1024 * 1024;
+/** Bounds the memory and the time of JSON.parse, which the length alone does not. A round of 16,384 pairs has 181,000 values. */
 const MAX_JSON_VALUE_COUNT = 200_000;
 /** A longer document must have the form of an honest one: ASCII without escapes, and few distinct field names. */
 export const MAX_SMALL_LENGTH = 128 * 1024;
 const MAX_FIELD_NAME_COUNT = 256;
 const MAX_MESSAGE_LENGTH = 300;
 // The greatest lengths of the parts of an answer. A header has one more character per member, in its four bitmaps.
-const MAX_HEADER_LENGTH = 1300;
-const MAX_RESULT_LENGTH = 220;
-const MAX_PROVEN_RESULT_LENGTH = 1200;
-/** Room for fields that a later release adds. */
+const MAX_HEADER_LENGTH = 1600;
+const MAX_RESULT_LENGTH = 370;
+const MAX_PROVEN_RESULT_LENGTH = 2500;
+/** The frontier of a whole round has at most 36 hashes. */
+const MAX_FRONTIER_LENGTH = 2500;
+/** Room for a history proof, and for fields that a later release adds. */
 const EXTENSION_LENGTH = 16 * 1024;
 
 /** Returns the greatest length of a round with `pairCount` results, with or without their Merkle paths. */
 export function computeRoundLength(memberCount: number, pairCount: number, hasPaths: boolean): number {
-  return MAX_HEADER_LENGTH + memberCount + pairCount * (hasPaths ? MAX_PROVEN_RESULT_LENGTH : MAX_RESULT_LENGTH);
+  return (
+    MAX_HEADER_LENGTH +
+    memberCount +
+    (hasPaths ? pairCount * MAX_PROVEN_RESULT_LENGTH : pairCount * MAX_RESULT_LENGTH + MAX_FRONTIER_LENGTH)
+  );
 }
 
 /** Returns the length limit of an answer with `roundCount` headers of any committee, each with `pairs` or else all pairs. */
@@ -40,13 +46,17 @@ function decodeJson<Schema extends v.GenericSchema>(schema: Schema, subject: str
   try {
     value = parseText();
   } catch (error) {
-    // As a cause, a SyntaxError would keep the whole text in memory.
-    throw new UnverifiableError(`${subject} is not JSON: ${quoteText(String(error))}`);
+    // As a cause, a SyntaxError would keep the whole text in memory. Its excerpt of the text can repeat a URL with a key.
+    throw new UnverifiableError(`${subject} is not JSON: ${quoteText(String(error).replace(/".*"/s, "the text"))}`);
   }
 
   const result = v.safeParse(schema, value, { abortEarly: true });
   if (result.success) return result.output;
   const [issue] = result.issues;
+  // Each schema begins with its version, so a newer format is recognized whatever its other fields are.
+  const field = String(issue.path?.at(-1)?.key);
+  if (/^(format|protocol)_version$/.test(field) && typeof issue.input === "number" && issue.input > MAX_FORMAT_VERSION)
+    throw new UnsupportedFormatError(`${subject} has ${field} ${issue.input}, above ${MAX_FORMAT_VERSION}: upgrade the SDK`);
   throw new UnverifiableError(
     `${subject} has an invalid field ${quoteText(v.getDotPath(issue) ?? "")}: ${quoteText(issue.message)}`,
   );
@@ -119,11 +129,7 @@ export class ResponseBuffer {
   }
 }
 
-export function parseResponse<Schema extends v.GenericSchema>(
-  schema: Schema,
-  text: string,
-  subject: string,
-): v.InferOutput<Schema> {
+export function parseResponse<Value>(schema: v.GenericSchema<unknown, Value>, text: string, subject: string): Value {
   const buffer = new ResponseBuffer(subject);
   buffer.append(text);
   return buffer.parse(schema);

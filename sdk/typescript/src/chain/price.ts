@@ -24,3 +24,16 @@ export function parsePriceCode(text: string): number {
   }
   return code;
 }
+
+/**
+ * Returns the code of price `code` times `numerator / denominator`, rounded away from that price. It can lie outside the range of
+ * prices. Both integers are from 10,000 to 170,000, so each product is exact, and no quotient rounds to another integer.
+ */
+export function scalePriceCode(code: number, numerator: number, denominator: number): number {
+  const mantissaOffset = (code - 1) % CODES_PER_EXPONENT;
+  let [dividend, divisor, exponentShift] = [(MIN_MANTISSA + mantissaOffset) * numerator, denominator, 0];
+  for (; dividend < MIN_MANTISSA * divisor; exponentShift--) dividend *= 10;
+  for (; dividend >= 10 * MIN_MANTISSA * divisor; exponentShift++) divisor *= 10;
+  const mantissa = numerator < denominator ? Math.floor(dividend / divisor) : Math.ceil(dividend / divisor);
+  return code - mantissaOffset + exponentShift * CODES_PER_EXPONENT + (mantissa - MIN_MANTISSA);
+}

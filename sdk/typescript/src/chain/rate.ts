@@ -1,6 +1,6 @@
 import type { Committee } from "./committee.js";
 import { ExactDecimal, formatQuotient } from "./decimal.js";
-import type { Price } from "../trust/snapshot.js";
+import type { Price } from "./values.js";
 
 const PREFERRED_INTERMEDIATE = "USD";
 

@@ -1,8 +1,9 @@
-import { raceSignal, runWithTimeout, sleep } from "../util/cancellation.js";
+import type { Pairs } from "../chain/schema.js";
+import { raceSignal, runWithTimeout, type Signal, sleep } from "../util/cancellation.js";
 import type { Endpoint, Source } from "../transport/endpoint.js";
-import { StaleError, UnavailableError } from "../util/errors.js";
+import { UnavailableError } from "../util/errors.js";
 import { readLatestRound } from "./reads.js";
-import type { Snapshot } from "../trust/snapshot.js";
+import { type Snapshot, StaleError } from "../trust/snapshot.js";
 import type { Verifier } from "./verifier.js";
 import type { ViewSet } from "./view-set.js";
 
@@ -34,24 +35,24 @@ export class OverduePolls {
 
   /** Reports whether `round` is known to exist, and a subscription has another endpoint to get it from. */
   hasAlternative(round: number): boolean {
-    return this.endpoints.length > 1 && this.verifier.newestRound >= round;
+    return this.endpoints.length > 1 && this.verifier.trust.newestRound >= round;
   }
 
   /**
    * Starts polls for the subscriptions and views, if the round after the newest verified one is overdue.
    * During their first period no arrival has measured the local clock, so it assumes the slowest tolerated one.
    */
-  pollIfOverdue(signal: AbortSignal | undefined): void {
-    const { genesis, newestRound, probePairs } = this.verifier;
+  pollIfOverdue(signal: Signal): void {
+    const { genesis, trust, probePairs } = this.verifier;
     this.#followedSinceMs ??= performance.now();
     const followTimeMs = performance.now() - this.#followedSinceMs;
     if (this.endpoints.length === 1 || followTimeMs < this.overdueDelayMs) return;
     const clockErrorMs = followTimeMs < genesis.periodMs + 2 * this.overdueDelayMs ? genesis.maxClockSkewMs : undefined;
-    if (this.isOverdue(newestRound + 1, clockErrorMs)) this.#startPolls(probePairs, undefined, signal);
+    if (this.isOverdue(trust.newestRound + 1, clockErrorMs)) this.#startPolls(probePairs, undefined, signal);
   }
 
   /** Polls the endpoints other than that of `source`, and returns the answers that come within a hedge delay. */
-  async pollOtherEndpoints(pairs: string[] | undefined, { endpoint, signal }: Source): Promise<Snapshot[]> {
+  async pollOtherEndpoints(pairs: Pairs, { endpoint, signal }: Source): Promise<Snapshot[]> {
     // Other reads rely on these polls, so `signal` does not cancel them.
     this.#startPolls(pairs, endpoint, undefined);
     const answers = await raceSignal(Promise.all(this.#promptAnswers.values()), signal);
@@ -68,7 +69,7 @@ export class OverduePolls {
   }
 
   /** Asks each endpoint but `excluded` for its latest round, unless it has a poll that runs or has just ended. */
-  #startPolls(pairs: string[] | undefined, excluded: Endpoint | undefined, signal: AbortSignal | undefined): void {
+  #startPolls(pairs: Pairs, excluded: Endpoint | undefined, signal: Signal): void {
     for (const endpoint of this.endpoints) {
       if (endpoint === excluded || performance.now() < (this.#nextTimesMs.get(endpoint) ?? 0)) continue;
       const poll = this.#pollEndpoint(endpoint, this.views.addViewPairs(pairs), signal);
@@ -84,11 +85,7 @@ export class OverduePolls {
     for (const answer of answers.sort((left, right) => right.round - left.round)) this.views.storeSnapshot(answer);
   }
 
-  async #pollEndpoint(
-    endpoint: Endpoint,
-    pairs: string[] | undefined,
-    parentSignal: AbortSignal | undefined,
-  ): Promise<Snapshot | undefined> {
+  async #pollEndpoint(endpoint: Endpoint, pairs: Pairs, parentSignal: Signal): Promise<Snapshot | undefined> {
     this.#nextTimesMs.set(endpoint, Infinity);
     // Reads and subscriptions report the failures of endpoints, and the trust state keeps a fork.
     const snapshot = await runWithTimeout(parentSignal, endpoint.requestTimeoutMs, (signal) =>

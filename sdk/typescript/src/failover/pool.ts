@@ -1,19 +1,21 @@
-import { addJitter, RequestScope, runWithTimeout, sleep } from "../util/cancellation.js";
+import { addJitter, RequestScope, runWithTimeout, type Signal, sleep } from "../util/cancellation.js";
 import { type Endpoint, hasApiCode, type Source } from "../transport/endpoint.js";
 import {
   EndpointError,
   NotPublishedError,
   PrunedError,
-  StaleError,
+  UnsupportedFormatError,
   UnavailableError,
   UnverifiableError,
 } from "../util/errors.js";
+import { StaleError } from "../trust/snapshot.js";
 
 const MIN_BACKOFF_MS = 25;
 const MAX_BACKOFF_MS = 1000;
 
 /** A lookup reads a few past rounds, and a range any number of them. */
 export type ReadKind = "latest" | "lookup" | "range";
+export type Read<Value> = (source: Source) => Promise<Value>;
 export type EndpointErrorHandler = (endpoint: string, error: EndpointError | StaleError) => void;
 
 export interface Failure {
@@ -25,13 +27,13 @@ export interface PoolOptions {
   /** How long an attempt runs before the next endpoint is asked too. */
   hedgeDelaysMs: Record<ReadKind, number>;
   requestTimeoutMs: number;
-  /** Grows while an attempt verifies handovers or hash links. */
+  /** Grows while an attempt verifies handovers. */
   getProgressCount: () => number;
   onEndpointError: EndpointErrorHandler | undefined;
   /** Resolves if the endpoint has a fresh, verified round. */
   probeEndpoint: (source: Source) => Promise<unknown>;
   /** Throws ForkError if an endpoint that reports a fork proves it promptly, and never throws EndpointError. */
-  verifyForks: (source: Source) => Promise<void>;
+  verifyForks: (endpoint: Endpoint) => Promise<void>;
 }
 
 interface Success<Value> {
@@ -57,10 +59,10 @@ export function combineFailures(failures: Failure[]): EndpointError | StaleError
   const staleErrors = errors.filter((error) => error instanceof StaleError);
   const [newestStaleError] = staleErrors.sort((left, right) => right.snapshot.round - left.snapshot.round);
   if (newestStaleError !== undefined) return newestStaleError;
-  const ErrorClass = [UnverifiableError, NotPublishedError, PrunedError].find((type) =>
+  const ErrorClass = [UnsupportedFormatError, UnverifiableError, NotPublishedError, PrunedError].find((type) =>
     errors.some((error) => error instanceof type),
   );
-  const details = failures.map(({ endpoint, error }) => `${endpoint.url}: ${error.message}`).join("; ");
+  const details = failures.map(({ endpoint, error }) => `${endpoint.name}: ${error.message}`).join("; ");
   return new (ErrorClass ?? UnavailableError)(`every endpoint failed: ${details}`, { cause: new AggregateError(errors) });
 }
 
@@ -72,7 +74,7 @@ export class EndpointPool {
   #hasLatestReadFailed = false;
 
   constructor(
-    private readonly endpoints: Endpoint[],
+    private readonly endpoints: readonly Endpoint[],
     private readonly options: PoolOptions,
   ) {}
 
@@ -100,12 +102,12 @@ export class EndpointPool {
   /** Reports a failure that permits a failover, and rethrows an abort, a fork or any other error. */
   async recordFailure(source: Source, error: unknown, isLatestRead: boolean): Promise<Failure> {
     const { endpoint, signal } = source;
-    if (hasApiCode(error, "fork")) await this.options.verifyForks(source);
+    if (hasApiCode(error, "fork")) await this.options.verifyForks(endpoint);
     signal?.throwIfAborted();
     if (!(error instanceof EndpointError || error instanceof StaleError)) throw error;
     // A working endpoint can lack a round.
     if (isLatestRead || error instanceof UnavailableError || error instanceof UnverifiableError) this.#extendBackoff(endpoint);
-    this.options.onEndpointError?.(endpoint.url, error);
+    this.options.onEndpointError?.(endpoint.name, error);
     return { endpoint, error };
   }
 
@@ -114,11 +116,7 @@ export class EndpointPool {
    * An attempt has one deadline for all its requests, after which the next endpoint is asked. It keeps running then,
    * because a long read can be honest, but for at most one more timeout once another endpoint has given a stale or missing round.
    */
-  async readWithFailover<Value>(
-    kind: ReadKind,
-    signal: AbortSignal | undefined,
-    read: (source: Source) => Promise<Value>,
-  ): Promise<Value> {
+  async readWithFailover<Value>(kind: ReadKind, signal: Signal, read: Read<Value>): Promise<Value> {
     // Failed reads of history must not delay the latest price.
     if (kind !== "latest" || this.#hasLatestReadFailed) await this.#waitForBackoff(signal);
     const attempts: Attempts<Value> = new Map();
@@ -138,12 +136,7 @@ export class EndpointPool {
     }
   }
 
-  async #runAttempts<Value>(
-    kind: ReadKind,
-    signal: AbortSignal,
-    attempts: Attempts<Value>,
-    read: (source: Source) => Promise<Value>,
-  ): Promise<Value> {
+  async #runAttempts<Value>(kind: ReadKind, signal: AbortSignal, attempts: Attempts<Value>, read: Read<Value>): Promise<Value> {
     const remainingEndpoints = this.listEndpoints();
     const failures: Failure[] = [];
     const polls: Promise<Success<Value>>[] = [];
@@ -187,11 +180,7 @@ export class EndpointPool {
    * Repeats a failed attempt after each hedge delay, until it succeeds or `signal` aborts. Later callers join the read,
    * and a hung endpoint would otherwise hide a new round from them until its timeout.
    */
-  async #pollEndpoint<Value>(
-    failure: Failure,
-    signal: AbortSignal,
-    read: (source: Source) => Promise<Value>,
-  ): Promise<Success<Value>> {
+  async #pollEndpoint<Value>(failure: Failure, signal: AbortSignal, read: Read<Value>): Promise<Success<Value>> {
     const { endpoint } = failure;
     for (;;) {
       await sleep(this.options.hedgeDelaysMs.latest, signal);
@@ -205,7 +194,7 @@ export class EndpointPool {
     }
   }
 
-  /** Waits for a request timeout without progress, so that an honest endpoint can finish many handovers or hash links. */
+  /** Waits for a request timeout without progress, so that an honest endpoint can finish many handovers. */
   async #waitForDeadline(signal: AbortSignal): Promise<"deadline"> {
     const { getProgressCount, requestTimeoutMs } = this.options;
     for (;;) {
@@ -218,7 +207,7 @@ export class EndpointPool {
   #recordSlowEndpoints(endpoints: Endpoint[]): void {
     for (const endpoint of endpoints) {
       this.#extendBackoff(endpoint);
-      this.options.onEndpointError?.(endpoint.url, new UnavailableError("no answer before that of another endpoint"));
+      this.options.onEndpointError?.(endpoint.name, new UnavailableError("no answer before that of another endpoint"));
     }
   }
 
@@ -229,7 +218,7 @@ export class EndpointPool {
   }
 
   /** Bounds the rate of retries while every endpoint is failing. */
-  async #waitForBackoff(signal: AbortSignal | undefined): Promise<void> {
+  async #waitForBackoff(signal: Signal): Promise<void> {
     const endTimeMs = Math.min(...this.endpoints.map((endpoint) => this.#backoffs.get(endpoint)?.endTimeMs ?? 0));
     if (endTimeMs > performance.now()) await sleep(endTimeMs - performance.now(), signal);
   }

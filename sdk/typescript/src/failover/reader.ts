@@ -1,16 +1,16 @@
 import pLimit from "p-limit";
+import type { Endpoint } from "../transport/endpoint.js";
+import type { Pairs } from "../chain/schema.js";
+import { Snapshot, StaleError } from "../trust/snapshot.js";
 import { setBounded } from "../util/bounded-map.js";
-import { raceSignal, sleep } from "../util/cancellation.js";
-import { type Endpoint, hasApiCode, type Source } from "../transport/endpoint.js";
-import { EndpointError, NotPublishedError, SkippedError, StaleError, UnavailableError } from "../util/errors.js";
-import type { EndpointPool, ReadKind } from "./pool.js";
-import { LastPriceFinder } from "./last-price.js";
-import type { OverduePolls } from "./polls.js";
-import { readRounds } from "./ranges.js";
-import { readLatestRound, readRound } from "./reads.js";
+import { raceSignal, type Signal } from "../util/cancellation.js";
+import { EndpointError, NotPublishedError, type OracleError, UnavailableError, UnknownError } from "../util/errors.js";
 import { SharedRequests } from "../util/shared-requests.js";
-import type { Snapshot } from "../trust/snapshot.js";
-import type { Verifier } from "./verifier.js";
+import type { OverduePolls } from "./polls.js";
+import type { EndpointPool, Read, ReadKind } from "./pool.js";
+import { type RangeEntry, readRounds } from "./ranges.js";
+import { readLatestRound, readRound } from "./reads.js";
+import type { RoundSelection, Verifier } from "./verifier.js";
 import type { ViewSet } from "./view-set.js";
 
 const MAX_CONCURRENT_LATEST_READS = 8;
@@ -27,12 +27,6 @@ interface LatestAnswer {
   staleFlag?: StaleError;
 }
 
-/** A refresh in the background. `completion` never rejects. */
-interface RefreshTask {
-  startTimeMs: number;
-  completion: Promise<void>;
-}
-
 /** Bounds the requests that any number of concurrent reads cause. */
 export class Reader {
   readonly #requests = new SharedRequests<Snapshot>();
@@ -40,161 +34,132 @@ export class Reader {
   readonly #partialRequests = new Set<RoundSelector>();
   // History has a queue of its own, so that it cannot delay the latest value.
   readonly #queues = { latest: pLimit(MAX_CONCURRENT_LATEST_READS), history: pLimit(MAX_CONCURRENT_HISTORY_READS) };
-  /** Whole rounds, by number. */
-  readonly #cachedRounds = new Map<number, Snapshot>();
-  readonly #lastPrices: LastPriceFinder;
+  /** Whole rounds, by `#getCacheKey`. */
+  readonly #cachedRounds = new Map<string, Snapshot>();
   #nextRefreshTimeMs = 0;
-  #nextBackgroundRefreshTimeMs = 0;
-  /** When each endpoint last answered with a verified, stale latest round. */
-  readonly #staleAnswerTimesMs = new Map<Endpoint, number>();
-  /** When an endpoint last refused a latest round because it was behind. */
-  #behindAnswerTimeMs = -Infinity;
-  /** The last refresh has left the checkpoint stale without the answer of every endpoint. */
-  #isRefreshIncomplete = false;
-  #runningRefresh: RefreshTask | undefined;
 
   constructor(
-    private readonly verifier: Verifier,
+    readonly verifier: Verifier,
     private readonly pool: EndpointPool,
     private readonly views: ViewSet,
     private readonly polls: OverduePolls,
-    private readonly endpoints: Endpoint[],
-    private readonly hedgeDelayMs: number,
-  ) {
-    this.#lastPrices = new LastPriceFinder(verifier);
-  }
+  ) {}
 
   /** Runs `read` on one endpoint after another, once a slot is free. */
-  async runRead<Value>(
-    kind: ReadKind,
-    signal: AbortSignal | undefined,
-    read: (source: Source) => Promise<Value>,
-  ): Promise<Value> {
+  async runRead<Value>(kind: ReadKind, signal: Signal, read: Read<Value>): Promise<Value> {
     const { trust } = this.verifier;
+    const { lastTruncation } = trust;
     trust.checkUsable();
-    if (kind !== "latest") await this.refreshCheckpoint(signal);
+    if (kind !== "latest") await this.prepareHistoryRead(signal);
 
     const runInQueue = kind === "latest" ? this.#queues.latest : this.#queues.history;
-    const value = await raceSignal(
-      runInQueue(() =>
-        this.pool.readWithFailover(kind, signal, (source) => read({ ...source, isHistoryRead: kind !== "latest" })),
-      ),
+    return raceSignal(
+      runInQueue(() => this.pool.readWithFailover(kind, signal, read)),
       signal,
-    );
-    trust.checkNotForked();
-    return value;
+    ).finally(() => {
+      trust.checkNotForked();
+      if (kind !== "latest") trust.checkNoTruncationSince(lastTruncation);
+    });
   }
 
-  /** Returns a round with at least `pairs`. The latest is fresh, and not older than any round verified before the call. */
-  async getRound(round: RoundSelector, pairs: string[] | undefined, signal: AbortSignal | undefined): Promise<Snapshot> {
-    const minRound = round === "latest" ? this.verifier.newestRound : 0;
+  /** Throws unless the checkpoint may prove history. */
+  async prepareHistoryRead(signal: Signal): Promise<void> {
+    const { trust, retirement } = this.verifier;
+    const { lastTruncation } = trust;
+    await retirement.repeatUnanswered(signal);
+    trust.checkUsable();
+    trust.checkNoTruncationSince(lastTruncation);
+    this.refreshAgingCheckpoint();
+  }
+
+  /** Reads the latest round in the background at intervals, so that a client which reads only history does not expire. */
+  refreshAgingCheckpoint(): void {
+    const { trust, probePairs } = this.verifier;
+    const maxAgeMs = trust.options.maxCheckpointAgeMs / 4;
+    if (trust.ageMs <= maxAgeMs || performance.now() < this.#nextRefreshTimeMs) return;
+    this.#nextRefreshTimeMs = performance.now() + Math.min(CHECKPOINT_REFRESH_INTERVAL_MS, maxAgeMs);
+    // The trust state keeps a fork or a truncation for the next read.
+    this.#requestRound("latest", { pairs: probePairs }, undefined).catch(() => undefined);
+  }
+
+  /** Returns a round with at least the selected pairs. The latest is fresh, and not older than any round verified before the call. */
+  async getRound(round: RoundSelector, selection: RoundSelection, signal: Signal): Promise<Snapshot> {
+    const minRound = round === "latest" ? this.verifier.trust.newestRound : 0;
     for (;;) {
       // A request that was in flight before the call can return an older round.
-      const snapshot = await this.#getSharedRound(round, pairs, signal);
+      const snapshot = await this.#getSharedRound(round, selection, signal);
       if (snapshot.round >= minRound) return snapshot;
     }
   }
 
+  /** Throws the certified error that `read` returns. One endpoint's lack of the certificate of a restart's base is not final. */
+  async lookUpRound(signal: Signal, read: Read<Snapshot | OracleError>): Promise<Snapshot> {
+    let uncertified: UnknownError | undefined;
+    const result = await this.runRead("lookup", signal, async (source) => {
+      const answer = await read(source);
+      if (!(answer instanceof UnknownError) || answer.nextRound !== undefined) return answer;
+      uncertified = answer;
+      throw new NotPublishedError(`the endpoint lacks the certificate of round ${answer.round}`);
+    }).catch((error: unknown) => {
+      throw error instanceof EndpointError ? (uncertified ?? error) : error;
+    });
+    if (result instanceof Snapshot) return result;
+    throw result;
+  }
+
   /**
-   * Also asks the next endpoint after a short page that ends below a verified round, and then returns the longest one.
-   * An endpoint could otherwise make a caller spend a timeout on each round.
+   * Also asks the next endpoint after a page that is short and ends below a verified round, or that lacks the certificate of a
+   * restart's base, and then returns the longest one. An endpoint could otherwise make a caller spend a timeout on each round.
    */
-  async getRounds(
-    from: number,
-    limit: number,
-    pairs: string[] | undefined,
-    signal: AbortSignal | undefined,
-  ): Promise<Snapshot[]> {
-    let longest: Snapshot[] = [];
-    return this.runRead("range", signal, async (source) => {
-      const { newestRound } = this.verifier;
-      const page = await readRounds(this.verifier, source, from, limit, pairs);
-      const nextRound = (page.at(-1)?.round ?? 0) + 1;
-      if (page.length === limit || nextRound > newestRound || !this.polls.hasAlternative(nextRound)) return page;
-      if (page.length > longest.length) longest = page;
+  async getRounds(from: number, limit: number, pairs: Pairs, signal: Signal): Promise<Snapshot[]> {
+    const listSnapshots = (entries: RangeEntry[]) => entries.flatMap(({ snapshot }) => snapshot ?? []);
+    const getNextRound = (entries: RangeEntry[]) => (entries.at(-1)?.header.round ?? 0) + 1;
+    let longest: RangeEntry[] = [];
+    const entries = await this.runRead("range", signal, async (source) => {
+      const { newestRound } = this.verifier.trust;
+      const page = await readRounds(this.verifier, source, { from, limit, pairs });
+      const nextRound = page.find(({ snapshot }) => snapshot === undefined)?.header.round ?? getNextRound(page);
+      const { length } = listSnapshots(page);
+      if (length === limit || nextRound > newestRound || !this.polls.hasAlternative(nextRound)) return page;
+      if (length >= listSnapshots(longest).length) longest = page;
       throw new NotPublishedError(`round ${nextRound} is not published`);
     }).catch((error: unknown) => {
-      this.verifier.trust.checkNotForked();
       if (error instanceof EndpointError && longest.length > 0) return longest;
       throw error;
     });
+    const snapshots = listSnapshots(entries);
+    return snapshots.length > 0 ? snapshots : this.getRounds(getNextRound(entries), limit, pairs, signal);
   }
 
-  /** Returns the newest round that prices `pair`, given that `latest` does not, or `latest` if no endpoint knows one. */
-  async getLastPricedRound(
-    pair: string,
-    latest: Snapshot,
-    minPricedRound: number,
-    signal: AbortSignal | undefined,
-  ): Promise<Snapshot> {
-    let denialCount = 0;
-    const search = async (kind: ReadKind): Promise<Snapshot> => {
-      const result = await this.runRead(kind, signal, async (source) => {
-        const snapshot = await this.#lastPrices.readLastPricedRound(source, pair, latest, minPricedRound, kind === "lookup");
-        if (snapshot !== undefined) return snapshot;
-        // The denial is unsigned, so the other endpoints are asked too.
-        denialCount++;
-        throw new NotPublishedError(`the endpoint has no round that prices pair ${pair}`);
-      });
-      return result === "unproven" ? search("range") : result;
-    };
-    return search("lookup").catch((error: unknown) => {
-      if (!(error instanceof EndpointError) || denialCount === 0) throw error;
-      const shownRound = this.verifier.getNewestPricedRound(pair);
-      if (shownRound === 0 || shownRound > latest.round) return latest;
-      throw new UnavailableError(`round ${shownRound} prices pair ${pair}, but ${error.message}`, { cause: error });
-    });
-  }
-
-  /** A cached round may have been verified before the client knew of its committee's retirement. */
-  async #evictUnlinkedRound(round: number, signal: AbortSignal | undefined): Promise<void> {
-    const { trust } = this.verifier;
-    const isLinked = () => trust.ancestors.hashes.has(this.#cachedRounds.get(round)?.hash ?? "");
-    this.startBackgroundRefresh(undefined);
-    if (isLinked() && !trust.ancestors.isProvisional) return;
-    await this.prepareAncestryCheck(round, signal);
-    if (trust.needsAncestry(round) && !isLinked()) this.#cachedRounds.delete(round);
-  }
-
-  /** Refreshes the checkpoint before a stale `round`, because its committee may have retired since. */
-  async prepareAncestryCheck(round: number, signal: AbortSignal | undefined): Promise<void> {
-    const { genesis, options } = this.verifier.trust;
-    const isStale = options.now() - genesis.getSampleTimeMs(round) > genesis.maxAgeMs;
-    if (isStale && !options.trustExpiredCheckpoint) await this.refreshCheckpoint(signal);
+  /** A truncation changes every key, because it may have dropped the cached round. */
+  #getCacheKey(round: number): string {
+    return `${round} ${this.verifier.trust.lastTruncation?.restart ?? 0}`;
   }
 
   /** A lone read transfers only its pairs. Concurrent reads of one round share the whole round instead. */
-  async #getSharedRound(round: RoundSelector, pairs: string[] | undefined, signal: AbortSignal | undefined): Promise<Snapshot> {
-    if (round !== "latest" && this.#cachedRounds.has(round)) await this.#evictUnlinkedRound(round, signal);
-    const isCached = round !== "latest" && this.#cachedRounds.has(round);
-    if (pairs !== undefined && !isCached && !this.#partialRequests.has(round) && !this.#requests.has(String(round))) {
-      this.#partialRequests.add(round);
-      return this.#requestRound(round, pairs, signal).finally(() => this.#partialRequests.delete(round));
-    }
+  async #getSharedRound(round: RoundSelector, selection: RoundSelection, signal: Signal): Promise<Snapshot> {
     signal?.throwIfAborted();
-    this.verifier.trust.checkUsable();
-    const snapshot =
-      (isCached ? this.#cachedRounds.get(round) : undefined) ?? (await this.#requestRound(round, undefined, signal));
-    // Only an answer for the pair says whether it is delisted or unknown.
-    return (pairs ?? []).every((pair) => snapshot.isListed(pair)) ? snapshot : this.#requestRound(round, pairs, signal);
+    const cached = round === "latest" ? undefined : this.#cachedRounds.get(this.#getCacheKey(round));
+    if (cached !== undefined) return this.prepareHistoryRead(signal).then(() => cached);
+    if (selection.pairs === undefined || this.#partialRequests.has(round) || this.#requests.has(String(round)))
+      return this.#requestRound(round, { pairs: undefined }, signal);
+    this.#partialRequests.add(round);
+    return this.#requestRound(round, selection, signal).finally(() => this.#partialRequests.delete(round));
   }
 
-  #requestRound(
-    round: RoundSelector,
-    callerPairs: string[] | undefined,
-    callerSignal: AbortSignal | undefined,
-  ): Promise<Snapshot> {
+  #requestRound(round: RoundSelector, selection: RoundSelection, callerSignal: Signal): Promise<Snapshot> {
     const { verifier } = this;
-    const pairs = round === "latest" ? this.views.addViewPairs(callerPairs) : callerPairs;
+    const pairs = round === "latest" ? this.views.addViewPairs(selection.pairs) : selection.pairs;
     const key = pairs ? `${round} ${pairs.join()}` : String(round);
     const sendRequest = async (signal: AbortSignal) => {
-      const result = await (round === "latest"
+      const { lastTruncation } = verifier.trust;
+      const snapshot = await (round === "latest"
         ? this.#requestLatestRound(pairs, signal)
-        : this.runRead("lookup", signal, (source) => readRound(verifier, source, round, pairs)));
-      if (result instanceof SkippedError) throw result;
-      if (pairs === undefined) setBounded(this.#cachedRounds, result.round, result, MAX_CACHED_ROUND_COUNT);
-      if (round === "latest") this.views.storeSnapshot(result);
-      return result;
+        : this.lookUpRound(signal, (source) => readRound(verifier, source, { round, ...selection })));
+      if (pairs === undefined && lastTruncation === verifier.trust.lastTruncation)
+        setBounded(this.#cachedRounds, this.#getCacheKey(snapshot.round), snapshot, MAX_CACHED_ROUND_COUNT);
+      if (round === "latest") this.views.storeSnapshot(snapshot);
+      return snapshot;
     };
 
     // The failure of a request that began before the call may be outdated.
@@ -209,7 +174,7 @@ export class Reader {
     });
   }
 
-  async #requestLatestRound(pairs: string[] | undefined, signal: AbortSignal): Promise<Snapshot> {
+  async #requestLatestRound(pairs: Pairs, signal: AbortSignal): Promise<Snapshot> {
     try {
       const answer = await this.#readLatestAnswer(pairs, signal);
       const mayBeSuperseded = answer.staleFlag !== undefined || this.polls.isOverdue(answer.snapshot.round + 1);
@@ -221,15 +186,13 @@ export class Reader {
     }
   }
 
-  #readLatestAnswer(pairs: string[] | undefined, signal: AbortSignal): Promise<LatestAnswer> {
-    const known = pairs ? undefined : this.#cachedRounds.get(this.verifier.newestRound);
+  #readLatestAnswer(pairs: Pairs, signal: AbortSignal): Promise<LatestAnswer> {
+    const known = pairs ? undefined : this.#cachedRounds.get(this.#getCacheKey(this.verifier.trust.newestRound));
     return this.runRead("latest", signal, async (source) => {
       const { endpoint } = source;
       try {
         return { endpoint, snapshot: await readLatestRound(this.verifier, source, pairs, known) };
       } catch (error) {
-        if (error instanceof StaleError) this.#staleAnswerTimesMs.set(endpoint, performance.now());
-        if (hasApiCode(error, "behind", "syncing")) this.#behindAnswerTimeMs = performance.now();
         // A node also flags a current round as stale for a while after its start.
         if (!(error instanceof StaleError) || error.snapshot.isStale || this.polls.isOverdue(error.snapshot.round + 1))
           throw error;
@@ -239,89 +202,14 @@ export class Reader {
   }
 
   /** Waits up to a hedge delay for a newer round of another endpoint. */
-  async #findNewerRound(
-    { endpoint, snapshot, staleFlag }: LatestAnswer,
-    pairs: string[] | undefined,
-    signal: AbortSignal,
-  ): Promise<Snapshot> {
+  async #findNewerRound({ endpoint, snapshot, staleFlag }: LatestAnswer, pairs: Pairs, signal: AbortSignal): Promise<Snapshot> {
     const answers = await this.polls.pollOtherEndpoints(pairs, { endpoint, signal });
     const newest = answers.reduce((left, right) => (right.round > left.round ? right : left), snapshot);
     this.verifier.trust.checkNotForked();
     if (newest !== snapshot && staleFlag !== undefined) await this.pool.recordFailure({ endpoint, signal }, staleFlag, true);
-    // The poll of a concurrent read may lack `pairs`. The next request names its round as `min_round`.
+    // The poll of a concurrent read may lack `pairs`. The next read rejects any older round.
     if (!newest.hasResults(pairs)) return (await this.#readLatestAnswer(pairs, signal)).snapshot;
     newest.checkAge();
     return newest;
-  }
-
-  /** Reads the latest round if it can, so that a client which reads only history does not keep an old checkpoint. */
-  async refreshCheckpoint(signal: AbortSignal | undefined): Promise<void> {
-    if (!this.#isRefreshDue) return this.#repeatIncompleteRefresh(signal);
-    signal?.throwIfAborted();
-    try {
-      await this.#runRefresh(signal);
-    } catch (error) {
-      // Otherwise callers with short deadlines would never complete a refresh.
-      if (signal?.aborted === true) this.#joinBackgroundRefresh(undefined);
-      throw error;
-    }
-  }
-
-  /** Starts at most one refresh of an aging root of trust per interval, whatever its outcome. */
-  startBackgroundRefresh(signal: AbortSignal | undefined): void {
-    const { trust } = this.verifier;
-    if (trust.ageMs <= trust.options.maxCheckpointAgeMs / 4) return;
-    if (!this.#isRefreshDue || performance.now() < this.#nextBackgroundRefreshTimeMs) return;
-    this.#nextBackgroundRefreshTimeMs = this.#computeNextRefreshTimeMs();
-    this.#joinBackgroundRefresh(signal);
-  }
-
-  /** A slow endpoint may have recovered. One that still hangs must not cost each read a timeout. */
-  async #repeatIncompleteRefresh(signal: AbortSignal | undefined): Promise<void> {
-    if (!this.#isRefreshIncomplete || !this.verifier.trust.isStale) return;
-    const { startTimeMs, completion } = this.#joinBackgroundRefresh(undefined);
-    const waitMs = startTimeMs + this.hedgeDelayMs - performance.now();
-    if (waitMs > 0) await sleep(waitMs, signal, completion);
-    this.verifier.trust.checkNotForked();
-  }
-
-  #joinBackgroundRefresh(signal: AbortSignal | undefined): RefreshTask {
-    this.#runningRefresh ??= {
-      startTimeMs: performance.now(),
-      completion: this.#runRefresh(signal)
-        .catch(() => undefined)
-        .finally(() => (this.#runningRefresh = undefined)),
-    };
-    return this.#runningRefresh;
-  }
-
-  get #isRefreshDue(): boolean {
-    return this.verifier.trust.isStale && performance.now() >= this.#nextRefreshTimeMs;
-  }
-
-  #computeNextRefreshTimeMs(): number {
-    return performance.now() + Math.min(CHECKPOINT_REFRESH_INTERVAL_MS, this.verifier.trust.options.maxCheckpointAgeMs / 4);
-  }
-
-  /**
-   * An endpoint without an answer may know of a handover, so the next refresh stays due if all are unavailable
-   * and none is merely behind, or if one has failed within the hedge delay.
-   */
-  async #runRefresh(signal: AbortSignal | undefined): Promise<void> {
-    const startTimeMs = performance.now();
-    let isUnavailable = false;
-    try {
-      await this.#requestRound("latest", this.verifier.probePairs, signal);
-    } catch (error) {
-      if (!(error instanceof EndpointError || error instanceof StaleError)) throw error;
-      isUnavailable = error instanceof UnavailableError && this.#behindAnswerTimeMs < startTimeMs;
-    }
-    this.#isRefreshIncomplete =
-      !this.verifier.trust.options.trustExpiredCheckpoint &&
-      this.verifier.trust.isStale &&
-      this.endpoints.some((endpoint) => (this.#staleAnswerTimesMs.get(endpoint) ?? -Infinity) < startTimeMs);
-    const staysDue = isUnavailable || (this.#isRefreshIncomplete && performance.now() - startTimeMs < this.hedgeDelayMs);
-    // Concurrent callers join the request, because it may show that a committee has retired.
-    this.#nextRefreshTimeMs = staysDue ? 0 : this.#computeNextRefreshTimeMs();
   }
 }

@@ -1,17 +1,19 @@
-import { addJitter, RequestScope, runWithTimeout, sleep } from "../util/cancellation.js";
-import { hasApiCode, type Source } from "../transport/endpoint.js";
-import { UnavailableError } from "../util/errors.js";
+import { addJitter, RequestScope, runWithTimeout, type Signal, sleep } from "../util/cancellation.js";
+import { hasApiCode, ignoreEndpointError, type Source } from "../transport/endpoint.js";
+import { NotListedError, type TruncatedError, UnavailableError, UnknownError, UnsupportedFormatError } from "../util/errors.js";
 import { type EventReader, LatestEventReader, OrderedEventReader } from "../transport/event-readers.js";
 import { combineFailures, type EndpointPool, type Failure } from "./pool.js";
-import { checkExtends, checkFirstFrom } from "../chain/header.js";
+import { checkExtends, checkFirstFrom, checkHash, isUncertified } from "../chain/header.js";
 import { parseResponse } from "../chain/json.js";
 import { Notifier } from "../util/notifier.js";
 import type { OverduePolls } from "./polls.js";
 import type { Reader } from "./reader.js";
-import { readLatestRound, verifyLatestRound } from "./reads.js";
-import { type Round, roundSchema, type TrustedHeader } from "../chain/schema.js";
+import { readLatestRound } from "./reads.js";
+import { type Pairs, type Round, roundSchema, type TrustedHeader } from "../chain/schema.js";
 import type { Snapshot } from "../trust/snapshot.js";
-import { type Verifier, WrongNetworkError } from "./verifier.js";
+import { WrongNetworkError } from "./certificates.js";
+import type { Listings } from "./listings.js";
+import type { Verifier } from "./verifier.js";
 
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2000;
@@ -23,6 +25,8 @@ const MAX_WAIT_MS = 3_600_000;
 /** The time that an endpoint still has for a round that the client has verified elsewhere. */
 const KNOWN_ROUND_TIMEOUT_MS = 1000;
 const POLL_CHECK_INTERVAL_MS = 250;
+/** Bounds the memory for the bases of restarts, which only the next certified round proves. */
+const MAX_CONSECUTIVE_BASE_COUNT = 1000;
 
 /** What the subscriptions of one client share. */
 export interface SubscriptionContext {
@@ -30,11 +34,12 @@ export interface SubscriptionContext {
   pool: EndpointPool;
   polls: OverduePolls;
   reader: Reader;
+  listings: Listings;
 }
 
 export interface SubscriptionOptions {
   from?: number | undefined;
-  pairs: string[] | undefined;
+  pairs: Pairs;
   /** Starts each connection at the endpoint's latest round, and yields only the last of the rounds that have arrived. */
   skipsBacklog?: boolean;
   onFailure?: (failure: Failure) => void;
@@ -48,6 +53,8 @@ export class Subscription {
   #reconnection: Notifier | undefined;
   /** Unlisted pairs that an endpoint has refused. One that started from a checkpoint may not know a delisted pair. */
   #omittedPairs: string[] = [];
+  /** The last truncation when the subscription began. A later one ends it, unless it skips rounds anyway. */
+  #truncationAtStart: TruncatedError | undefined;
   #yieldedCount = 0;
   #returnIntervalMs = MIN_RETURN_INTERVAL_MS;
   #nextReturnTimeMs = 0;
@@ -57,14 +64,14 @@ export class Subscription {
     private readonly options: SubscriptionOptions,
   ) {}
 
-  async *readSnapshots(signal: AbortSignal | undefined): AsyncGenerator<Snapshot, never> {
+  async *readSnapshots(signal: Signal): AsyncGenerator<Snapshot, never> {
+    this.#truncationAtStart = this.context.verifier.trust.lastTruncation;
     for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-      const { from } = this.options;
-      if (from !== undefined && this.#lastHeader === undefined) await this.context.reader.prepareAncestryCheck(from, signal);
+      if (this.options.from !== undefined && this.#lastHeader === undefined) await this.context.reader.prepareHistoryRead(signal);
       const startCount = this.#yieldedCount;
       const failures: Failure[] = [];
       for (const endpoint of this.context.pool.listEndpoints()) {
-        this.context.verifier.trust.checkUsable();
+        this.#checkTrust();
         try {
           yield* this.#readConnection({ endpoint, signal });
           break;
@@ -90,10 +97,24 @@ export class Subscription {
     if (options.now() + clockErrorMs >= genesis.getSampleTimeMs(this.#nextRound ?? 1)) await this.#reconnection?.waitForChange();
   }
 
-  /** Throws if `failures` before the first round show a wrong genesis file or pair, which no retry corrects. Later, it omits unlisted pairs. */
-  async #checkConfiguration(failures: Failure[], signal: AbortSignal | undefined): Promise<void> {
+  #checkTrust(): void {
+    const { trust } = this.context.verifier;
+    trust.checkUsable();
+    if (this.options.skipsBacklog) return;
+    trust.checkAcknowledged();
+    trust.checkNoTruncationSince(this.#truncationAtStart);
+  }
+
+  /**
+   * Throws if no retry corrects `failures`: every endpoint has a newer format or, before the first round, the genesis file is wrong
+   * or a pair was never listed. It omits the other unlisted pairs from later requests.
+   */
+  async #checkConfiguration(failures: Failure[], signal: Signal): Promise<void> {
     const isStarting = this.#yieldedCount === 0;
-    if (isStarting && failures.every(({ error }) => error instanceof WrongNetworkError)) throw combineFailures(failures);
+    const haveAllFailedWith = (type: typeof WrongNetworkError | typeof UnsupportedFormatError) =>
+      failures.filter(({ error }) => error instanceof type).length === this.context.verifier.endpointSet.endpoints.length;
+    if (haveAllFailedWith(UnsupportedFormatError) || (isStarting && haveAllFailedWith(WrongNetworkError)))
+      throw combineFailures(failures);
     const { pairs = [] } = this.options;
     for (const { endpoint } of failures.filter(({ error }) => hasApiCode(error, "unknown_pair"))) {
       const snapshot = await runWithTimeout(signal, endpoint.requestTimeoutMs, (attemptSignal) =>
@@ -103,12 +124,14 @@ export class Subscription {
       });
       if (snapshot === undefined) continue;
       this.#omittedPairs = pairs.filter((pair) => !snapshot.isListed(pair));
-      // Throws the certified NotListedError.
-      if (isStarting) for (const pair of this.#omittedPairs) snapshot.getHistoricalPrice(pair);
+      if (!isStarting) continue;
+      await this.context.listings.loadVersion1Committees(signal).catch(ignoreEndpointError);
+      const unknownPair = this.#omittedPairs.find((pair) => !this.context.verifier.trust.wasListed(pair, snapshot.round));
+      if (unknownPair !== undefined) throw new NotListedError(unknownPair, snapshot.round);
     }
   }
 
-  get #requestedPairs(): string[] | undefined {
+  get #requestedPairs(): Pairs {
     const pairs = this.options.pairs?.filter((pair) => !this.#omittedPairs.includes(pair));
     return pairs?.length === 0 ? this.context.verifier.probePairs : pairs;
   }
@@ -124,18 +147,38 @@ export class Subscription {
     return Math.min(Math.max(untilSampleMs, 0), MAX_WAIT_MS) + this.context.polls.overdueDelayMs;
   }
 
-  async #verifyEvent(round: Round, source: Source, minRound: number): Promise<Snapshot> {
-    const { from, skipsBacklog } = this.options;
-    const pairs = this.#requestedPairs;
-    if (this.#nextRound === undefined || skipsBacklog)
-      return verifyLatestRound(this.context.verifier, source, round, pairs, Math.max(minRound, this.#nextRound ?? 0));
-    // A certified round that does not extend the last one can be a fork, so the certificate comes first.
-    const isHistoryRead = this.#lastHeader === undefined;
-    const snapshot = await this.context.verifier.verifyRound(round, pairs, { ...source, isHistoryRead });
-    if (this.#lastHeader !== undefined) checkExtends(round, this.#lastHeader);
-    else if (from !== undefined) checkFirstFrom(round, from);
-    if (isHistoryRead) await this.context.verifier.branches.checkBranchFrom(round, source);
-    return snapshot;
+  /** `bases` are the bases of restarts that directly precede `round`, without their own certificates. */
+  async #verifyEvent(bases: Round[], round: Round, source: Source, minRound: number): Promise<Snapshot> {
+    const { verifier } = this.context;
+    const answer = { round, pairs: this.#requestedPairs };
+    const nextRound = this.#nextRound;
+    if (nextRound === undefined || this.options.skipsBacklog)
+      return verifier.verifyLatestRound(answer, Math.max(minRound, nextRound ?? 0), source);
+
+    // A certified round that does not extend the last one can be a fork or a truncation, so its proof comes first.
+    await verifier.prefetchLeaves(round, source).catch(ignoreEndpointError);
+    await verifier.verifyPastHeader(round, source);
+    this.#checkTrust();
+    let parent = this.#lastHeader;
+    for (const header of [...bases, round]) {
+      if (parent === undefined) checkFirstFrom(header, nextRound);
+      else checkExtends(header, parent);
+      checkHash(header);
+      parent = header;
+    }
+    return verifier.verifyResults(answer, source);
+  }
+
+  /** Yields those of the verified `bases` whose certificates any endpoint has. */
+  async *#readBases(bases: Round[], signal: Signal): AsyncGenerator<Snapshot, void> {
+    const { pairs } = this.options;
+    for (const base of bases) {
+      const snapshot = await this.context.reader.getRound(base.round, { pairs }, signal).catch((error: unknown) => {
+        if (!(error instanceof UnknownError)) throw error;
+      });
+      this.#lastHeader = base;
+      if (snapshot) yield pairs ? snapshot.selectPairs(pairs) : snapshot;
+    }
   }
 
   #isReturnDue({ endpoint }: Source): boolean {
@@ -172,12 +215,19 @@ export class Subscription {
     const interval = setInterval(checkOtherEndpoints, POLL_CHECK_INTERVAL_MS);
 
     try {
-      const data = await events.readEvent();
-      const waitMs = performance.now() - startTimeMs;
-      // The deadline also covers the handovers and committees that the round needs. Those that arrive in time stay verified.
-      const round = parseResponse(roundSchema, data, "stream event");
-      const snapshot = await this.#verifyEvent(round, { endpoint: source.endpoint, signal: scope.signal }, minRound);
-      return { snapshot, isFlaggedStale: round.stale === true, waitMs };
+      const isOrdered = this.#nextRound !== undefined && this.options.skipsBacklog !== true;
+      const bases: Round[] = [];
+      for (;;) {
+        const data = await events.readEvent();
+        const waitMs = performance.now() - startTimeMs;
+        const round = parseResponse(roundSchema, data, "stream event");
+        // A connection for the latest round can begin with the one that was yielded last.
+        if (!isOrdered && (isUncertified(round) || round.hash === this.#lastHeader?.hash)) continue;
+        if (isUncertified(round) && bases.push({ ...round, prices: [] }) <= MAX_CONSECUTIVE_BASE_COUNT) continue;
+        // The deadline also covers the handovers and committees that the round needs. Those that arrive in time stay verified.
+        const snapshot = await this.#verifyEvent(bases, round, { endpoint: source.endpoint, signal: scope.signal }, minRound);
+        return { bases, snapshot, isFlaggedStale: round.stale === true, waitMs };
+      }
     } finally {
       clearInterval(interval);
       scope.stopTimeout();
@@ -186,13 +236,13 @@ export class Subscription {
 
   /** Returns if the subscription should connect anew although the endpoint has not failed. */
   async *#readConnection(source: Source): AsyncGenerator<Snapshot, void> {
-    const { verifier, polls, reader } = this.context;
+    const { verifier, polls, reader, listings } = this.context;
     const { genesis } = verifier;
     const { pairs, skipsBacklog } = this.options;
-    const minRound = Math.max(verifier.newestRound, this.#nextRound ?? 1);
-    const start = this.#nextRound === undefined || skipsBacklog ? { min_round: minRound } : { from: this.#nextRound };
+    const minRound = verifier.trust.newestRound;
+    const from = skipsBacklog ? undefined : this.#nextRound;
     const scope = new RequestScope(source.signal);
-    const chunks = source.endpoint.readEvents({ ...start, pairs: this.#requestedPairs }, scope.signal);
+    const chunks = source.endpoint.readEvents({ from, pairs: this.#requestedPairs, ...verifier.proofQuery }, scope.signal);
     this.#latestEvents = skipsBacklog ? new LatestEventReader(chunks) : undefined;
     const events = this.#latestEvents ?? new OrderedEventReader(chunks);
     // How long the endpoint has kept the subscription waiting for rounds that were known to exist.
@@ -201,13 +251,22 @@ export class Subscription {
       for (let isFirstEvent = true; ; isFirstEvent = false) {
         const wasBehind = polls.hasAlternative(this.#nextRound ?? Infinity);
         const minTimeoutMs = isFirstEvent ? source.endpoint.requestTimeoutMs : 0;
-        const { snapshot, isFlaggedStale, waitMs } = await this.#receiveRound(source, scope, events, minRound, minTimeoutMs);
+        const { bases, snapshot, isFlaggedStale, waitMs } = await this.#receiveRound(
+          source,
+          scope,
+          events,
+          minRound,
+          minTimeoutMs,
+        );
         if (!snapshot.hasResults(pairs)) {
           this.#omittedPairs = this.#omittedPairs.filter((pair) => !snapshot.isListed(pair));
           return;
         }
 
-        if (isFirstEvent && "min_round" in start) await polls.checkNotSuperseded(snapshot, source);
+        if (isFirstEvent && from === undefined) await polls.checkNotSuperseded(snapshot, source);
+        await listings.prepareSnapshot(snapshot, pairs, source.signal);
+        yield* this.#readBases(bases, source.signal);
+        this.#checkTrust();
 
         const isOld = snapshot.ageMs > genesis.maxAgeMs;
         lagTimeMs = wasBehind && polls.hasAlternative(snapshot.round + 1) ? lagTimeMs + waitMs : 0;
@@ -215,7 +274,7 @@ export class Subscription {
         this.#yieldedCount++;
         if (!isOld && !isFlaggedStale) this.context.pool.recordSuccess(source.endpoint);
         // Old rounds do not advance the root of trust. The next round reports a fork or an expiry that the refresh meets.
-        reader.startBackgroundRefresh(source.signal);
+        reader.refreshAgingCheckpoint();
         yield pairs !== undefined && this.#omittedPairs.length > 0 ? snapshot.selectPairs(pairs) : snapshot;
         this.#reconnection?.notifyWaiters();
         this.#reconnection = undefined;

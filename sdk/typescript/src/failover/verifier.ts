@@ -1,290 +1,346 @@
-import * as v from "valibot";
-import { AncestryChecker } from "../ancestry.js";
-import { BackgroundChecks } from "./background-checks.js";
-import { preloadPublicKeys } from "../chain/bls.js";
-import { BranchChecker } from "../branches.js";
-import { yieldToEventLoop } from "../util/cancellation.js";
-import { Committee } from "../chain/committee.js";
-import type { Endpoint, Source } from "../transport/endpoint.js";
-import { UnverifiableError } from "../util/errors.js";
+import { ZERO_HASH } from "../chain/encoding.js";
 import type { Genesis } from "../chain/genesis.js";
-import { checkExtends, checkHandoverSequence, checkHash, isHandover, verifyCertificate } from "../chain/header.js";
-import { HeaderPageFetcher } from "../header-pages.js";
-import { computeMaxLength } from "../chain/json.js";
-import { verifyResults } from "../chain/results.js";
-import {
-  type CertifiedHeader,
-  committeeSchema,
-  forksSchema,
-  handoversSchema,
-  type Header,
-  headerSchema,
-  MAX_HANDOVER_PAGE_LENGTH,
-  type Result,
-  type Round,
-  type TrustedHeader,
-} from "../chain/schema.js";
+import { checkHash, findContradiction, isHandover, isUncertified, provesRetirement } from "../chain/header.js";
+import { getLeafIndex, type HistoryLeaf, matchLeaf } from "../chain/history.js";
+import { verifyResults, verifyResultsWithoutCommittee } from "../chain/results.js";
+import type { CertifiedHeader, Pairs, RangeAnswer, Round, TrustedHeader } from "../chain/schema.js";
+import { extractHeader, MAX_WINDOW_LEAF_COUNT } from "../chain/schema.js";
+import { type Endpoint, ignoreEndpointError, type Query, type Source } from "../transport/endpoint.js";
+import * as routes from "../transport/routes.js";
+import { Anchor } from "../trust/anchor.js";
 import { Snapshot } from "../trust/snapshot.js";
 import type { TrustState } from "../trust/state.js";
+import { BackgroundTasks } from "../util/background-tasks.js";
+import { runWithTimeout } from "../util/cancellation.js";
+import { TruncatedError, UnavailableError, UnverifiableError } from "../util/errors.js";
+import { CertificateVerifier } from "./certificates.js";
+import { type EndpointSet, requestFromAny } from "./hedging.js";
+import { RetirementCheck } from "./retirement.js";
 
-/** An answer has another network ID than the genesis file. */
-export class WrongNetworkError extends UnverifiableError {}
+const OTHER_LEAF_REASON = "the history of the higher one lacks the lower one";
 
-/** Verifies answers against the trusted state, and fetches the handovers and committees that they depend on. */
+/** An unverified header. That of a latest value can carry the last leaves of its history. */
+type HeaderAnswer = CertifiedHeader & Pick<Round, "history">;
+
+export interface RoundSelection {
+  pairs: Pairs;
+  /** The caller needs only the results of `pairs`, so the round's committee is not loaded if it lists them. */
+  isResultOnly?: boolean;
+}
+
+export const selectResult = (pair: string): RoundSelection => ({ pairs: [pair], isResultOnly: true });
+
+const createTermError = ({ round, committee_hash }: CertifiedHeader) =>
+  new UnverifiableError(`round ${round} is outside the term of committee ${committee_hash}`);
+
+/** Proves that headers are in the chain of the checkpoint, and fetches what those proofs need. */
 export class Verifier {
   readonly genesis: Genesis;
-  readonly branches: BranchChecker;
-  readonly headerPages = new HeaderPageFetcher(this);
-  readonly #ancestry = new AncestryChecker(this);
-  readonly #newestPricedRounds = new Map<string, number>();
-  readonly #forkReportChecks: BackgroundChecks;
-  readonly #delistingChecks: BackgroundChecks;
+  readonly certificates: CertificateVerifier;
+  readonly retirement: RetirementCheck;
+  readonly #forkReportChecks: BackgroundTasks<Endpoint, void>;
 
-  /** A read waits at most `maxCheckWaitMs` for a search for a fork, or for the proof of a delisting. */
   constructor(
     readonly trust: TrustState,
-    maxCheckWaitMs: number,
-    /** The endpoints that can supply the hash links for a round of another one. */
-    readonly linkSources: readonly Endpoint[] = [],
+    readonly endpointSet: EndpointSet,
   ) {
-    this.branches = new BranchChecker(this, maxCheckWaitMs);
-    this.#forkReportChecks = new BackgroundChecks(maxCheckWaitMs);
-    this.#delistingChecks = new BackgroundChecks(maxCheckWaitMs);
     this.genesis = trust.genesis;
-  }
-
-  get newestRound(): number {
-    return this.trust.newestHeader.round;
-  }
-
-  /** The committees whose documents are loaded. */
-  get committees(): Committee[] {
-    return [...this.trust.committees.values()];
+    this.certificates = new CertificateVerifier(trust);
+    this.retirement = new RetirementCheck(trust, this.certificates, endpointSet, (source) => this.#readLatestHeader(source));
+    this.#forkReportChecks = new BackgroundTasks(endpointSet.requestTimeoutMs);
   }
 
   /** Any one pair, which keeps an answer small if only its header matters. */
   get probePairs(): string[] {
-    return this.genesis.committee.pairs.slice(0, 1);
+    const { committees, newestHeader } = this.trust;
+    return (committees.get(newestHeader.committee_hash) ?? this.genesis.committee).pairs.slice(0, 1);
   }
 
-  /** Returns the newest verified round that prices `pair`, or 0. */
-  getNewestPricedRound(pair: string): number {
-    return this.#newestPricedRounds.get(pair) ?? 0;
+  /** Asks for history proofs, but only once the network publishes format 2: a node of format 1 rejects the parameter. */
+  get proofQuery(): Query {
+    return this.trust.anchor.hasHistoryRoot ? { proof: "true" } : {};
   }
 
-  /** Returns the committee of the header. */
-  async verifyHeader(header: CertifiedHeader, source: Source): Promise<Committee> {
-    this.#checkNetwork(header);
-    await this.branches.checkBranch(header, source);
-    return this.#verifyAcrossHandovers(header, source);
+  /** Verifies that `header` is certified and in the chain, and advances the checkpoint to it if it is newer. */
+  async verifyHeader(header: HeaderAnswer, source: Source): Promise<void> {
+    if (await this.#proveMembership(header, source)) await this.certificates.verifyFinal(header, source);
   }
 
-  async verifyRound(round: Round, requestedPairs: string[] | undefined, source: Source): Promise<Snapshot> {
-    this.#checkNetwork(round);
-    await this.#ancestry.checkAncestry(round, source);
-    const snapshot = this.#verifyResults(round, await this.verifyHeader(round, source), requestedPairs);
-    await this.#checkDelistings(round, source);
+  /** As `verifyHeader`, for a header that need not be the latest. One with the certificate of a restart is only in the chain. */
+  async verifyPastHeader(header: HeaderAnswer, source: Source): Promise<void> {
+    const { trust } = this;
+    this.certificates.checkNetwork(header);
+    // Its committee may have retired since, and then only a later header proves it.
+    if (header.round > trust.newestRound && (!trust.isFresh(header) || isUncertified(header)))
+      await this.#refreshCheckpoint(source);
+    if (!isUncertified(header)) return this.verifyHeader(header, source);
+    if (header.round > trust.newestRound)
+      throw new UnavailableError(`no certified round follows the restart from round ${header.round}`);
+    await this.#proveMembership(header, source);
+    // Otherwise an endpoint could hide any round.
+    await this.certificates.verifyLink(header, source);
+  }
+
+  /** Verifies an answer for the latest round: it is fresh, and not older than `minRound`. */
+  async verifyLatestRound(answer: routes.RoundAnswer, minRound: number, source: Source): Promise<Snapshot> {
+    const { round } = answer;
+    // An older round of another branch is a fork, and not an endpoint that lags, so the proof comes first.
+    await this.verifyHeader(round, source);
+    if (round.round < minRound) throw new UnavailableError(`latest round ${round.round} is behind verified round ${minRound}`);
+    const snapshot = await this.verifyResults(answer, source);
+    snapshot.checkAge();
     return snapshot;
   }
 
-  /** Verifies consecutive rounds with one certificate per term: the hash links prove the rounds before it. */
-  async verifyRange(rounds: Round[], requestedPairs: string[] | undefined, source: Source): Promise<Snapshot[]> {
-    const last = rounds.at(-1);
-    if (last !== undefined) {
-      await this.branches.checkPastBranch(last, source);
-      if (source.isHistoryRead === true) await this.branches.checkUnconfirmedRounds(last, source);
+  /** Takes a round whose header is verified. */
+  async verifyResults({ round, pairs, isResultOnly }: RoundSelection & { round: Round }, source: Source): Promise<Snapshot> {
+    const { trust, certificates } = this;
+    if (isResultOnly === true && pairs !== undefined && !trust.committees.has(round.committee_hash)) {
+      const current = await certificates.getCommittee(trust.newestHeader.committee_hash, source);
+      if (verifyResultsWithoutCommittee(round, current, pairs)) return new Snapshot(round, round.prices, undefined, trust);
     }
-    for (const [index, round] of rounds.entries()) {
-      await yieldToEventLoop(source.signal);
-      checkHash(round);
-      const parent = rounds[index - 1];
-      if (parent === undefined) {
-        this.#checkNetwork(round);
-        await this.branches.checkBranch(round, source);
-      } else checkExtends(round, parent);
-      await this.#ancestry.checkAncestry(round, source);
-      const isLastOfTerm = isHandover(round) || index === rounds.length - 1;
-      // The certificate of a conflicting round is the proof of a fork.
-      if (isLastOfTerm || this.trust.findConflict(round) !== undefined) await this.#verifyAcrossHandovers(round, source);
-    }
+    const committee = await certificates.getCommittee(round.committee_hash, source);
+    verifyResults(round, committee, pairs);
+    return new Snapshot(round, round.prices, committee, trust);
+  }
 
-    const snapshots: Snapshot[] = [];
-    for (const round of rounds) {
-      await yieldToEventLoop(source.signal);
-      // The certified last header of a term does not bound the timestamps of those that it links to.
-      const committee = await this.#getActiveCommittee(round, source);
-      snapshots.push(this.#verifyResults(round, committee, requestedPairs));
+  /** Calls `fetchRounds` with the parameters that attach the proof of the last round, which saves `verifyPastHeader` a request. */
+  async fetchWithProof<Answer extends RangeAnswer>(source: Source, fetchRounds: (query: Query) => Promise<Answer>) {
+    if (this.trust.isStale && !this.trust.anchor.hasHistoryRoot) await this.#refreshCheckpoint(source);
+    const { anchor } = this.trust;
+    const answer = await fetchRounds(anchor.hasHistoryRoot && anchor.treeSize > 0 ? { tree_size: anchor.treeSize } : {});
+    const last = answer.rounds.at(-1);
+    try {
+      if (last?.history_proof) anchor.addProof(getLeafIndex(last), last.history_proof);
+    } catch (error) {
+      // An honest endpoint has another tree after a truncation or a fork, which `#proveAncestor` then finds.
+      ignoreEndpointError(error);
     }
-    // The later rounds can claim only delistings whose committees this range has loaded.
-    if (rounds[0] !== undefined) await this.#checkDelistings(rounds[0], source);
-    return snapshots;
+    return answer;
+  }
+
+  /** Proves the leaves from that of `header` on with two requests, for a subscription that is about to read them all. */
+  async prefetchLeaves(header: CertifiedHeader, source: Source): Promise<void> {
+    const { anchor } = this.trust;
+    const index = getLeafIndex(header);
+    const end = Math.min(index + MAX_WINDOW_LEAF_COUNT, anchor.treeSize);
+    if (!anchor.hasHistoryRoot || index >= end || anchor.findLeaf(index) !== undefined) return;
+    if (end < anchor.treeSize) anchor.addProof(end, await routes.fetchHistoryProof(source, anchor.treeSize, end));
+    anchor.addWindow(await routes.fetchHistoryWindow(source, end, end - index), end);
   }
 
   /** Checks an endpoint's report of a fork in the background. Throws ForkError if it is proven promptly. */
-  async checkForkReport(source: Source): Promise<void> {
-    await this.#forkReportChecks.runCheck(source, (checkSource) => this.#verifyForks(checkSource));
+  async checkForkReport(endpoint: Endpoint): Promise<void> {
+    // A search for a fork must not cost a read more than a silent endpoint does.
+    await this.#forkReportChecks.joinTask(endpoint, this.endpointSet.hedgeDelayMs / 2, async (signal) => {
+      const [fork] = (await routes.fetchForks({ endpoint, signal })).forks;
+      for (const header of fork ? [fork.stored, fork.conflicting] : [])
+        await this.verifyHeader(header, { endpoint, signal }).catch(ignoreEndpointError);
+    });
     this.trust.checkNotForked();
   }
 
-  /** Throws ForkError if the first fork that the endpoint lists is real. */
-  async #verifyForks(source: Source): Promise<void> {
-    const [fork] = (await source.endpoint.getJson(forksSchema, "forks", {}, source.signal)).forks;
-    if (fork === undefined) return;
-    const { stored, conflicting } = fork;
-    if (
-      stored.height === conflicting.height &&
-      stored.committee_hash === conflicting.committee_hash &&
-      stored.hash !== conflicting.hash
-    )
-      await this.#verifyEquivocation(stored, conflicting, source);
-    for (const header of [stored, conflicting]) await this.#verifyAcrossHandovers(header, source);
+  async #refreshCheckpoint(source: Source): Promise<void> {
+    await requestFromAny(this.endpointSet, source, (anySource) => this.#readLatestHeader(anySource)).catch(ignoreEndpointError);
+  }
+
+  /** Returns the endpoint's latest header, verified. */
+  async #readLatestHeader(source: Source): Promise<CertifiedHeader> {
+    const { round } = await routes.fetchRound(source, this.probePairs, this.proofQuery);
+    await this.#proveMembership(round, source, true);
+    return extractHeader(round);
+  }
+
+  /** Proves that `header` is in the chain. Returns whether it is the base of a restart, whose prices need its own certificate. */
+  async #proveMembership(header: HeaderAnswer, source: Source, isLatest = false): Promise<boolean> {
+    this.certificates.checkNetwork(header);
+    // A concurrent read can move the checkpoint during each attempt to advance it.
+    while (header.round > this.trust.newestRound) await this.#advanceCheckpoint(header, source);
+
+    checkHash(header);
+    const { newestHeader, terms } = this.trust;
+    this.trust.checkUsable();
+    if (header.hash !== newestHeader.hash) return this.#proveAncestor(header, source, isLatest);
+    if (newestHeader.certificate === undefined && header.round > 0) {
+      await this.certificates.verifyFinal(header, source);
+      if (newestHeader === this.trust.newestHeader) this.trust.advanceTo(new Anchor(extractHeader(header)), terms);
+    }
+    return false;
+  }
+
+  async #proveAncestor(header: CertifiedHeader, source: Source, isLatest: boolean): Promise<boolean> {
+    const { anchor } = this.trust;
+    const reason = findContradiction(anchor.header, header);
+    if (reason !== undefined) return this.#rejectConflict(anchor.header, header, reason, source);
+    const index = getLeafIndex(header);
+    if (!anchor.hasHistoryRoot && anchor.findLeaf(index) === undefined) {
+      await this.#verifyWithoutHistoryRoot(header, source);
+      return false;
+    }
+
+    const leaf = await this.#loadLeaf(anchor, index, source, !isLatest);
+    const match = matchLeaf(header, leaf);
+    return match === undefined ? this.#rejectConflict(anchor.header, header, OTHER_LEAF_REASON, source) : match.isRestartBase;
+  }
+
+  /** With `mayUseLatest`, an endpoint without the tree of `anchor` proves the leaf under its own latest header. */
+  async #loadLeaf(anchor: Anchor, index: number, source: Source, mayUseLatest = false): Promise<HistoryLeaf> {
+    const fetchLeaf = async (anySource: Source, tree = anchor): Promise<HistoryLeaf> => {
+      try {
+        return tree.findLeaf(index) ?? tree.addProof(index, await routes.fetchHistoryProof(anySource, tree.treeSize, index));
+      } catch (error) {
+        if (!mayUseLatest || tree !== anchor) throw error;
+        // That header also shows a fork or a truncation.
+        const latest = await this.#readLatestHeader(anySource).catch(ignoreEndpointError);
+        if (latest === undefined || latest.hash === anchor.header.hash || latest.format_version === 1) throw error;
+        return fetchLeaf(anySource, new Anchor(latest, this.trust.anchor));
+      }
+    };
+    return anchor.findLeaf(index) ?? requestFromAny(this.endpointSet, source, fetchLeaf);
+  }
+
+  /** While the network publishes format 1, a past header rests on its certificate, so its committee must still be in office. */
+  async #verifyWithoutHistoryRoot(header: CertifiedHeader, source: Source): Promise<void> {
+    const { trust, genesis } = this;
+    if (trust.isStale) await this.retirement.checkCandidate({ header: trust.newestHeader, terms: trust.terms }, source);
+    const termIndex = trust.findTermIndex(header.round);
+    const [term, nextTerm] = trust.terms.slice(termIndex);
+    if (termIndex < 0 || term?.committee_hash !== header.committee_hash) throw createTermError(header);
+    const retirementAgeMs = trust.options.now() - genesis.getSampleTimeMs(nextTerm?.first_round ?? Infinity);
+    if (retirementAgeMs > genesis.maxAgeMs && !trust.options.trustExpiredCheckpoint)
+      throw new UnavailableError(`round ${header.round} of a past term has no proof until the network publishes format 2`);
+    await this.certificates.verifyFinal(header, source);
+  }
+
+  /** Makes the newer `answer` the checkpoint, unless a concurrent read has moved that meanwhile. */
+  async #advanceCheckpoint(answer: HeaderAnswer, source: Source): Promise<void> {
+    const { trust } = this;
+    const { newestHeader: trusted, terms: trustedTerms } = trust;
+    const header = extractHeader(answer);
+    const handovers = await this.#verifyHandovers(trusted, header, source);
+    const [first = header] = handovers;
+    if (provesRetirement(trusted, first) && first.height > trusted.height) throw createTermError(first);
+    await this.certificates.verifyFinal(header, source);
+    const next = new Anchor(header);
+    if (answer.history !== undefined && next.hasHistoryRoot) next.addWindow(answer.history);
+    if (trusted !== trust.newestHeader) return;
+
+    const newTerms = [...handovers, header]
+      .filter(isHandover)
+      .map(({ round, next_committee_hash }) => ({ first_round: round + 1, committee_hash: next_committee_hash }));
+    const terms = newTerms.length > 0 ? [...trustedTerms, ...newTerms] : trustedTerms;
+    const isHandoverDue = trusted.pending_committee_hash !== ZERO_HASH && header.round + 1 >= trusted.activation_round;
+    if (trust.isStale || (isHandoverDue && first.next_committee_hash !== trusted.pending_committee_hash))
+      await this.retirement.checkCandidate({ header, terms }, source);
+
+    for (const handover of handovers) {
+      const reason = await this.#findExclusion(handover, next, source);
+      if (reason !== undefined)
+        throw new UnverifiableError(`the handover of round ${handover.round} contradicts round ${header.round}: ${reason}`);
+    }
+    const truncation = trusted.round > 0 ? await this.#checkConsistency(trusted, first, next, source) : undefined;
+    if (trusted !== trust.newestHeader) return;
+    trust.advanceTo(next, terms, truncation);
+    void this.retirement.repeatUnanswered(undefined);
+  }
+
+  /** Returns the certified handovers that lead from `trusted` to the committee of the unverified `header`. */
+  async #verifyHandovers(trusted: TrustedHeader, header: CertifiedHeader, source: Source): Promise<CertifiedHeader[]> {
+    const handovers: CertifiedHeader[] = [];
+    if (header.committee_hash === trusted.next_committee_hash) return handovers;
+    if (this.trust.terms.some((term) => term.committee_hash === header.committee_hash && term.first_round <= trusted.round)) {
+      if (header.height > trusted.height) throw createTermError(header);
+      return this.#rejectConflict(trusted, header, "the later round has no greater height", source);
+    }
+
+    for (let last = trusted; ;) {
+      const page = await routes.fetchHandovers(source, last.next_committee_hash);
+      if (page.length === 0)
+        throw new UnverifiableError(`no handover leads to committee ${header.committee_hash} of round ${header.round}`);
+      for (const handover of page) {
+        if (handover.round <= last.round) return this.#rejectConflict(trusted, handover, "it hands over too early", source);
+        await this.certificates.verifyLink(handover, source);
+        handovers.push(handover);
+        last = handover;
+        if (handover.next_committee_hash === header.committee_hash) return handovers;
+      }
+    }
+  }
+
+  /** Returns why the chain of `next` excludes `earlier`. Undefined proves ancestry only if `next` has a history root. */
+  async #findExclusion(earlier: TrustedHeader, next: Anchor, source: Source): Promise<string | undefined> {
+    if (earlier.hash === next.header.hash) return undefined;
+    if (earlier.height > next.header.height) return "its height is greater";
+    const reason = findContradiction(earlier, next.header);
+    if (reason !== undefined || !next.hasHistoryRoot) return reason;
+    return matchLeaf(earlier, await this.#loadLeaf(next, getLeafIndex(earlier), source)) ? undefined : OTHER_LEAF_REASON;
   }
 
   /**
-   * Throws ForkError if one committee has certified both headers of one height. Its term need hold only the earlier
-   * round: a branch that skips the round of a handover keeps the old committee for a later one.
+   * Returns the truncation that has removed `trusted` from the chain of `next`, if any. Throws ForkError if that chain lacks it
+   * for another reason. `first` is the header of that chain that the next committee of `trusted` has certified.
    */
-  async #verifyEquivocation(stored: CertifiedHeader, conflicting: CertifiedHeader, source: Source): Promise<void> {
-    const [first, second] = stored.round <= conflicting.round ? [stored, conflicting] : [conflicting, stored];
-    await this.#followHandovers(first, source);
-    const committee = await this.#getActiveCommittee(first, source);
-    for (const header of [first, second]) await this.checkCertificate(header, committee, source);
-    this.trust.raiseFork(stored, conflicting, `their hashes are ${stored.hash} and ${conflicting.hash}`);
-  }
-
-  /** Verifies `header` under `committee`, whatever its term, and does not record it. */
-  async checkCertificate(header: CertifiedHeader, committee: Committee, source: Source): Promise<void> {
-    this.#checkNetwork(header);
-    await this.#prepareVerification(header, committee, source);
-    verifyCertificate(header, committee);
-    checkHash(header);
-  }
-
-  /** Returns consecutive unverified handovers, from the one that committee `hash` signed. */
-  async fetchHandovers(hash: string, { endpoint, signal }: Source): Promise<CertifiedHeader[]> {
-    const maxLength = computeMaxLength(MAX_HANDOVER_PAGE_LENGTH, []);
-    const { handovers } = await endpoint.getJson(handoversSchema, "handovers", { committee: hash }, signal, maxLength);
-    checkHandoverSequence(handovers, hash);
-    return handovers;
-  }
-
-  /** `TrustState.raiseFork` needs the committee of a header from the checkpoint, and reports its absence. */
-  async preloadCommittee(trusted: TrustedHeader, source: Source): Promise<void> {
-    await this.getCommittee(trusted.committee_hash, source).catch(() => undefined);
-  }
-
-  /** `hash` must come from a verified header. */
-  async getCommittee(hash: string, { endpoint, signal }: Source): Promise<Committee> {
-    let committee = this.trust.committees.get(hash);
-    if (committee === undefined) {
-      committee = new Committee(await endpoint.getJson(committeeSchema, `committees/${hash}`, {}, signal));
-      if (committee.hash !== hash) throw new UnverifiableError(`committee document has hash ${committee.hash}, expected ${hash}`);
-      this.trust.committees.set(hash, committee);
+  async #checkConsistency(
+    trusted: TrustedHeader,
+    first: CertifiedHeader,
+    next: Anchor,
+    source: Source,
+  ): Promise<TruncatedError | undefined> {
+    const reason = await this.#findExclusion(trusted, next, source);
+    if (reason === undefined) {
+      if (!next.hasHistoryRoot && next.header.previous_round > trusted.round) await this.#compareRound(trusted, source);
+      return undefined;
     }
-    return committee;
-  }
 
-  /** Reports whether a loaded committee lists `pair` in `round` or earlier. */
-  wasListed(pair: string, round: number): boolean {
-    return this.trust.terms.some(
-      (term) => term.first_round <= round && this.trust.committees.get(term.committee_hash)?.pairIndexes.has(pair),
-    );
-  }
-
-  /** Loads the committees from that of `round` backwards, until each of `pairs` is in one. */
-  async loadEarlierListings(pairs: string[], round: number, source: Source): Promise<void> {
-    for (const term of this.trust.terms.filter((candidate) => candidate.first_round <= round).reverse()) {
-      if (this.trust.committees.has(term.committee_hash)) continue;
-      if (pairs.every((pair) => this.wasListed(pair, round))) return;
-      await this.getCommittee(term.committee_hash, source);
+    await this.#checkStoredCertificate(trusted, source);
+    if (Math.max(first.incarnation, first.certificate.incarnation ?? 0) > trusted.round) {
+      // A later restart must not hide a fork, so the new chain must call the checkpoint's round unknown.
+      const successor = await this.#readFirstHeader(trusted.round, next, source);
+      if (successor.incarnation > trusted.round)
+        return new TruncatedError(successor.previous_round, successor.incarnation, trusted.round);
     }
+    return this.trust.raiseFork(trusted, next.header, reason);
   }
 
-  /** The status `delisted` is unsigned, so it only starts the search for a committee that proves it. */
-  async #checkDelistings({ round, prices }: Round, source: Source): Promise<void> {
-    const pairs = prices
-      .filter(({ pair, status }) => status === "delisted" && !this.wasListed(pair, round))
-      .map(({ pair }) => pair);
-    if (pairs.length > 0)
-      await this.#delistingChecks.runCheck(source, (checkSource) => this.loadEarlierListings(pairs, round, checkSource));
-  }
-
-  /** Takes a verified header and verified results. */
-  createSnapshot(header: CertifiedHeader, committee: Committee, results: Result[] = []): Snapshot {
-    // The certificate is dropped, because that of a known or linked header was not verified.
-    return new Snapshot({ ...v.parse(headerSchema, header), hash: header.hash }, results, {
-      committee,
-      trust: this.trust,
-      wasListed: (pair) => this.wasListed(pair, header.round),
+  /** Returns the first header from round `from` on in the chain of `anchor`, verified. */
+  async #readFirstHeader(from: number, anchor: Anchor, source: Source): Promise<TrustedHeader> {
+    if (anchor.header.previous_round < from) return anchor.header;
+    return requestFromAny(this.endpointSet, source, async (anySource) => {
+      const header = await routes.fetchFirstHeader(anySource, { from, pairs: this.probePairs, proof: "true" });
+      checkHash(header);
+      if ((await this.#findExclusion(header, anchor, anySource)) === undefined) return header;
+      throw new UnverifiableError(`round ${header.round} is no ancestor of round ${anchor.header.round}`);
     });
   }
 
-  #verifyResults(round: Round, committee: Committee, requestedPairs: string[] | undefined): Snapshot {
-    verifyResults(round, committee, requestedPairs);
-    for (const { pair, status } of round.prices)
-      if (status === "priced" && round.round > this.getNewestPricedRound(pair)) this.#newestPricedRounds.set(pair, round.round);
-    return this.createSnapshot(round, committee, round.prices);
+  /** Format 1 has no proof of consistency, so only a prompt and truthful endpoint shows that it is on another branch. */
+  async #compareRound(trusted: TrustedHeader, source: Source): Promise<void> {
+    const other = await runWithTimeout(source.signal, this.endpointSet.hedgeDelayMs / 2, (signal) =>
+      routes.fetchFirstHeader({ ...source, signal }, { from: trusted.round, pairs: this.probePairs }),
+    ).catch(ignoreEndpointError);
+    const reason = other && findContradiction(trusted, other);
+    if (other && reason !== undefined) await this.#rejectConflict(trusted, other, reason, source);
   }
 
-  async #verifyAcrossHandovers(header: CertifiedHeader, source: Source): Promise<Committee> {
-    await this.#followHandovers(header, source);
-    return this.verifyInTerm(header, source);
+  /** Throws ForkError if the unverified `header`, which contradicts `trusted`, proves a fork, and otherwise UnverifiableError. */
+  async #rejectConflict(trusted: TrustedHeader, header: CertifiedHeader, reason: string, source: Source): Promise<never> {
+    // Otherwise anybody with the leaked keys of a retired committee, or with a round that a restart has dropped, could stop the client.
+    const isInOffice = trusted.round > 0 && [trusted.committee_hash, trusted.next_committee_hash].includes(header.committee_hash);
+    if (!isInOffice || header.round < trusted.incarnation)
+      throw new UnverifiableError(`round ${header.round} contradicts verified round ${trusted.round}: ${reason}`);
+    await this.certificates.verifyFinal(header, source);
+    await this.#checkStoredCertificate(trusted, source);
+    return this.trust.raiseFork(trusted, extractHeader(header), reason);
   }
 
-  /** Verifies handovers until a term has the committee that `header` names. */
-  async #followHandovers(header: Header, source: Source): Promise<void> {
-    const { trust } = this;
-    while (header.round > this.newestRound && !trust.hasTerm(header.committee_hash)) {
-      const termCount = trust.terms.length;
-      for (const handover of await this.fetchHandovers(trust.newestHeader.next_committee_hash, source)) {
-        // A concurrent attempt may have added this term.
-        if (!trust.hasTerm(handover.next_committee_hash)) await this.verifyInTerm(handover, source);
-      }
-      if (trust.terms.length === termCount) {
-        throw new UnverifiableError(`no handover leads to committee ${header.committee_hash} of round ${header.round}`);
-      }
-    }
-  }
-
-  async #getActiveCommittee(header: Header, source: Source): Promise<Committee> {
-    this.#checkNetwork(header);
-    this.trust.checkTerm(header);
-    return this.getCommittee(header.committee_hash, source);
-  }
-
-  /** Keeps the synchronous part of `verifyCertificate` to one pairing check, in a task of its own. */
-  async #prepareVerification(header: CertifiedHeader, committee: Committee, { signal }: Source): Promise<void> {
-    await preloadPublicKeys(committee.selectQuorumKeys(header.certificate.signers), signal);
-    await yieldToEventLoop(signal);
-  }
-
-  /** Verifies and records a header of a known term, without a check of its branch. */
-  async verifyInTerm(header: CertifiedHeader, source: Source): Promise<Committee> {
-    const { trust } = this;
-    const committee = await this.#getActiveCommittee(header, source);
-    if (!trust.hasVerified(header.hash)) {
-      const conflict = trust.findConflict(header);
-      if (conflict !== undefined) await this.preloadCommittee(conflict.trusted, source);
-      await this.#prepareVerification(header, committee, source);
-    }
-
-    // A concurrent read may have added a term or found a fork during the awaits. The rest of this method is atomic.
-    trust.checkUsable();
-    trust.checkTerm(header);
-    const isVerified = trust.hasVerified(header.hash);
-    if (!isVerified) verifyCertificate(header, committee);
-    checkHash(header);
-    this.branches.postponeSkippedCheck(header, source.endpoint);
-    if (!isVerified) trust.addHeader(header);
-    if (header.hash === trust.newestHeader.hash) trust.postponedChecks.recordShown(source.endpoint, header.height);
-    return committee;
-  }
-
-  #checkNetwork(header: Header): void {
-    if (header.network_id !== this.genesis.networkId) {
-      throw new WrongNetworkError(
-        `round ${header.round} has network_id ${header.network_id}, expected ${this.genesis.networkId}`,
-      );
-    }
+  /** A damaged checkpoint must not look like a fork. One of checkpoint format 1 has no certificate to check. */
+  async #checkStoredCertificate(trusted: TrustedHeader, source: Source): Promise<void> {
+    const { certificate, committee_hash: hash } = trusted;
+    if (certificate === undefined) return;
+    await requestFromAny(this.endpointSet, source, (anySource) => this.certificates.getCommittee(hash, anySource));
+    await this.certificates.verifyFinal({ ...trusted, certificate }, source).catch((cause: unknown) => {
+      if (!(cause instanceof UnverifiableError)) throw cause;
+      throw new UnverifiableError(`the checkpoint is damaged, replace it with a trusted copy: ${cause.message}`, { cause });
+    });
   }
 }

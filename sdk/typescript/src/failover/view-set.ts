@@ -1,8 +1,8 @@
-import { MAX_PAIR_COUNT } from "../options.js";
+import { MAX_PAIR_COUNT, type Pairs } from "../chain/schema.js";
 import type { Snapshot } from "../trust/snapshot.js";
 
 export interface ViewEntry {
-  pairs: string[] | undefined;
+  pairs: Pairs;
   storeSnapshot: (snapshot: Snapshot) => void;
 }
 
@@ -11,7 +11,7 @@ export class ViewSet {
   readonly entries = new Set<ViewEntry>();
 
   /** Returns what a read of `pairs` must request to advance every view too. Undefined is all pairs. */
-  addViewPairs(pairs: string[] | undefined): string[] | undefined {
+  addViewPairs(pairs: Pairs): Pairs {
     const selections = [pairs, ...[...this.entries].map((entry) => entry.pairs)];
     if (!selections.every((selection) => selection !== undefined)) return undefined;
     const union = [...new Set(selections.flat())];

@@ -1,41 +1,40 @@
 import { createParser } from "eventsource-parser";
 import pLimit, { type LimitFunction } from "p-limit";
 import type * as v from "valibot";
-import { raceSignal, RequestScope, yieldToEventLoop } from "../util/cancellation.js";
-import {
-  type EndpointError,
-  NotPublishedError,
-  OracleError,
-  PrunedError,
-  UnavailableError,
-  UnverifiableError,
-} from "../util/errors.js";
+import { raceSignal, RequestScope, type Signal, yieldToEventLoop } from "../util/cancellation.js";
+import { EndpointError, NotPublishedError, PrunedError, UnavailableError, UnverifiableError } from "../util/errors.js";
 import { MAX_JSON_LENGTH, MAX_SMALL_LENGTH, quoteText, ResponseBuffer } from "../chain/json.js";
 import { apiErrorSchema } from "../chain/schema.js";
+import { RequestPriority } from "./priority.js";
 
 /** A response above MAX_SMALL_LENGTH is read only while it holds a slot, so that concurrent reads do not multiply MAX_JSON_LENGTH. */
 const LARGE_RESPONSE_SLOT_COUNT = 2;
-const HISTORY_PATH_PATTERN = /^rounds(\/\d+)?$/;
+/** Bounds how long one refusal keeps the client from an endpoint. */
+const MAX_RETRY_DELAY_MS = 60_000;
+
+/** Each class has its own slots and retry time, so that no limit on history or streams delays the latest value or its proofs. */
+const REQUEST_CLASSES = ["history", "stream", "latest"] as const;
+type RequestClass = (typeof REQUEST_CLASSES)[number];
+
+const classifyRequest = ({ path, query = {} }: ApiRequest): RequestClass =>
+  /^(rounds(\/\d+)?|history\/leaves)$/.test(path) || "round" in query ? "history" : path === "stream" ? "stream" : "latest";
 
 /** All clients of a process share the slots of an endpoint, because they share its memory. */
 const slotsByKey = new Map<string, LimitFunction>();
 
-/** History has slots of its own, so that it cannot delay the latest value. */
-function getSlots(baseUrl: URL, path: string): LimitFunction {
-  const key = `${baseUrl.href} ${HISTORY_PATH_PATTERN.test(path) ? "history" : "other"}`;
+function getSlots(key: string): LimitFunction {
   const slots = slotsByKey.get(key) ?? pLimit(LARGE_RESPONSE_SLOT_COUNT);
   slotsByKey.set(key, slots);
   return slots;
 }
 
 export type Query = Record<string, number | string[] | string | undefined>;
+type ApiRequest = { path: string; query?: Query; maxLength?: number };
 
 /** Where one attempt gets its answer, and the handovers and committees that the answer depends on. */
 export interface Source {
   endpoint: Endpoint;
-  signal: AbortSignal | undefined;
-  /** The read may depend on the endpoint's history, unlike one of the latest round. */
-  isHistoryRead?: boolean;
+  signal: Signal;
 }
 
 export interface EventChunk {
@@ -48,7 +47,13 @@ export interface EventChunk {
 export const hasApiCode = (error: unknown, ...codes: string[]) =>
   error instanceof UnavailableError && error.apiCode !== undefined && codes.includes(error.apiCode);
 
-async function readApiError(response: Response, signal: AbortSignal): Promise<EndpointError> {
+/** Rethrows anything but the failure of an endpoint, such as an abort or a fork. */
+export function ignoreEndpointError(error: unknown): undefined {
+  if (!(error instanceof EndpointError)) throw error;
+}
+
+/** A proxy can repeat `basePath` in its message, with any key in it. */
+async function readApiError(response: Response, signal: AbortSignal, basePath: string): Promise<EndpointError> {
   const { status } = response;
   let code: string, message: string, nextRound: number | undefined;
   try {
@@ -58,10 +63,17 @@ async function readApiError(response: Response, signal: AbortSignal): Promise<En
   } catch (cause) {
     return new UnavailableError(`HTTP status ${status}`, { cause });
   }
-  const description = `HTTP status ${status}, code ${quoteText(code)}: ${quoteText(message)}`;
+  const description = `HTTP status ${status}, code ${quoteText(code)}: ${quoteText(message.replaceAll(basePath, "/v1/"))}`;
   if (code === "not_published") return new NotPublishedError(description);
   if (code === "pruned") return Object.assign(new PrunedError(description), { nextRound });
   return Object.assign(new UnavailableError(description), { apiCode: code });
+}
+
+/** Returns the delay that the header field Retry-After states in seconds or as a date, or 0. */
+function parseRetryDelayMs({ headers }: Response): number {
+  const field = headers.get("retry-after") ?? "";
+  const delayMs = /^\d+$/.test(field) ? 1000 * Number(field) : Date.parse(field) - Date.now();
+  return delayMs > 0 ? Math.min(delayMs, MAX_RETRY_DELAY_MS) : 0;
 }
 
 function convertTransportError(cause: unknown): UnavailableError {
@@ -100,29 +112,32 @@ async function readChunksInto(body: ResponseBuffer, chunks: AsyncIterator<string
 
 /** The HTTP transport to one untrusted node. Every failure is an EndpointError. */
 export class Endpoint {
+  /** Identifies the endpoint in errors. It omits the URL's path, which can hold a key. */
+  readonly name: string;
   readonly #baseUrl: URL;
+  readonly #priority: RequestPriority;
+  /** On the monotonic clock. */
+  readonly #retryTimesMs: Record<RequestClass, number> = { history: 0, stream: 0, latest: 0 };
 
   constructor(
-    readonly url: string,
+    url: string,
     readonly requestTimeoutMs: number,
-    /** Takes the header field `Oracle-Min-Round` of each response that has one. An error rejects the response. */
-    private readonly checkMinRoundHeader?: (field: string, source: Source) => Promise<void>,
+    hedgeDelayMs: number,
   ) {
-    if (!/^https?:\/\/[^?#@]+$/i.test(url) || !URL.canParse(url)) {
-      throw new TypeError(`endpoint ${JSON.stringify(url)} is not an http or https URL without credentials, query and fragment`);
-    }
     this.#baseUrl = new URL(url.replace(/\/*$/, "/v1/"));
+    this.name = this.#baseUrl.origin + (this.#baseUrl.pathname === "/v1/" ? "" : "/...");
+    this.#priority = new RequestPriority(hedgeDelayMs);
   }
 
-  async getJson<Schema extends v.GenericSchema>(
-    schema: Schema,
-    path: string,
-    query: Query,
-    signal: AbortSignal | undefined,
-    maxLength = MAX_JSON_LENGTH,
-  ): Promise<v.InferOutput<Schema>> {
+  getJson<Value>(schema: v.GenericSchema<unknown, Value>, request: ApiRequest, signal: Signal): Promise<Value> {
+    const send = (requestSignal: Signal) => this.#readJson(schema, request, requestSignal);
+    if (request.path === "rounds") return this.#priority.runRange(signal, send);
+    return classifyRequest(request) === "latest" ? this.#priority.prioritizeRequest(send(signal)) : send(signal);
+  }
+
+  async #readJson<Value>(schema: v.GenericSchema<unknown, Value>, request: ApiRequest, signal: Signal): Promise<Value> {
     const scope = new RequestScope(signal);
-    const body = new ResponseBuffer(`response to /v1/${path}`, maxLength);
+    const body = new ResponseBuffer(`response to /v1/${request.path}`, request.maxLength ?? MAX_SMALL_LENGTH);
     const parseBody = async () => {
       scope.stopTimeout();
       await yieldToEventLoop(signal);
@@ -131,13 +146,13 @@ export class Endpoint {
 
     try {
       scope.startTimeout(this.requestTimeoutMs);
-      const chunks = readChunks(await this.#sendRequest(path, query, scope.signal), scope.signal);
+      const chunks = readChunks(await this.#sendRequest(request, scope.signal), scope.signal);
       await readChunksInto(body, chunks, MAX_SMALL_LENGTH);
       if (body.length <= MAX_SMALL_LENGTH) return await parseBody();
 
       // The wait for a slot is not the endpoint's delay. Flow control holds back the rest of the body until then.
       scope.stopTimeout();
-      const runInSlot = getSlots(this.#baseUrl, path);
+      const runInSlot = getSlots(`${this.#baseUrl.href} ${classifyRequest(request)}`);
       const document = runInSlot(async () => {
         scope.signal.throwIfAborted();
         scope.startTimeout(this.requestTimeoutMs);
@@ -162,7 +177,7 @@ export class Endpoint {
         throw new UnverifiableError(`invalid event stream: ${quoteText(cause.message)}`, { cause });
       },
     });
-    for await (const chunk of readChunks(await this.#sendRequest("stream", query, signal), signal)) {
+    for await (const chunk of readChunks(await this.#sendRequest({ path: "stream", query }, signal), signal)) {
       parser.feed(chunk);
       tail = (tail + chunk.slice(-4)).slice(-4);
       yield { events: events.splice(0), isPartial: !/\n\r?\n$/.test(tail) };
@@ -170,23 +185,27 @@ export class Endpoint {
     throw new UnavailableError("the endpoint closed the stream");
   }
 
-  async #sendRequest(path: string, query: Query, signal: AbortSignal): Promise<Response> {
-    const url = new URL(path, this.#baseUrl);
-    for (const [name, value] of Object.entries(query)) {
+  async #sendRequest(request: ApiRequest, signal: AbortSignal): Promise<Response> {
+    const requestClass = classifyRequest(request);
+    const retryDelayMs = Math.ceil(this.#retryTimesMs[requestClass] - performance.now());
+    if (retryDelayMs > 0) throw new UnavailableError(`the endpoint's Retry-After ends in ${retryDelayMs} ms`);
+
+    const url = new URL(request.path, this.#baseUrl);
+    for (const [name, value] of Object.entries(request.query ?? {})) {
       if (value !== undefined) url.searchParams.set(name, String(value));
     }
     // A browser would keep an unverifiable answer that is marked immutable.
     const response = await fetch(url, { signal, redirect: "error", cache: "no-store" }).catch((cause: unknown) => {
       throw convertTransportError(cause);
     });
-    if (!response.ok) throw await readApiError(response, signal);
-    const field = response.headers.get("oracle-min-round");
-    if (field !== null)
-      await this.checkMinRoundHeader?.(field, { endpoint: this, signal }).catch((error: unknown) => {
-        void response.body?.cancel().catch(() => undefined);
-        // `signal` also ends with the timeout of this request.
-        throw error instanceof OracleError ? error : convertTransportError(error);
-      });
-    return response;
+    if (response.ok) return response;
+
+    const error = await readApiError(response, signal, this.#baseUrl.pathname);
+    // A node's other refusals concern one request, and a new round can end them at any moment.
+    const isOverloaded = error instanceof UnavailableError && (error.apiCode ?? "overloaded") === "overloaded";
+    const retryTimeMs = performance.now() + parseRetryDelayMs(response);
+    const blockedClasses = response.status === 429 ? REQUEST_CLASSES : isOverloaded ? [requestClass] : [];
+    for (const blocked of blockedClasses) this.#retryTimesMs[blocked] = Math.max(this.#retryTimesMs[blocked], retryTimeMs);
+    throw error;
   }
 }

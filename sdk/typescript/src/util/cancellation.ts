@@ -2,13 +2,15 @@ import { UnavailableError } from "./errors.js";
 
 const TIME_SLICE_MS = 10;
 
+export type Signal = AbortSignal | undefined;
+
 /** The lifetime of a request or a wait: it ends on the caller's signal, on a timeout or on `close`. */
 export class RequestScope {
   readonly #controller = new AbortController();
-  readonly #parentSignal: AbortSignal | undefined;
+  readonly #parentSignal: Signal;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(parentSignal: AbortSignal | undefined) {
+  constructor(parentSignal: Signal) {
     parentSignal?.throwIfAborted();
     this.#parentSignal = parentSignal;
     parentSignal?.addEventListener("abort", this.close);
@@ -37,7 +39,7 @@ export class RequestScope {
 
 /** Runs `run` with a signal that aborts with `parentSignal`, after `timeoutMs`, or once `run` has ended. */
 export async function runWithTimeout<Value>(
-  parentSignal: AbortSignal | undefined,
+  parentSignal: Signal,
   timeoutMs: number,
   run: (signal: AbortSignal) => Promise<Value>,
 ): Promise<Value> {
@@ -74,7 +76,7 @@ async function startTimeSlice(): Promise<void> {
  * Lets timers and I/O run once per time slice of a long computation; an `await` alone queues only a microtask.
  * Throws the reason of `signal` if it has aborted.
  */
-export async function yieldToEventLoop(signal: AbortSignal | undefined): Promise<void> {
+export async function yieldToEventLoop(signal: Signal): Promise<void> {
   if (performance.now() >= timeSliceEndMs) {
     lastWaiter = lastWaiter.then(startTimeSlice);
     await lastWaiter;
@@ -83,7 +85,7 @@ export async function yieldToEventLoop(signal: AbortSignal | undefined): Promise
 }
 
 /** Settles as `promise` does, or rejects with the reason of `signal` as soon as it aborts. */
-export function raceSignal<Value>(promise: Promise<Value>, signal: AbortSignal | undefined): Promise<Value> {
+export function raceSignal<Value>(promise: Promise<Value>, signal: Signal): Promise<Value> {
   if (signal === undefined) return promise;
   return new Promise((resolve, reject) => {
     const rejectWithReason = () => {
@@ -98,7 +100,7 @@ export function raceSignal<Value>(promise: Promise<Value>, signal: AbortSignal |
 }
 
 /** Waits for `durationMs`, or until `interruption` resolves. Throws the reason of `signal` if it aborts. */
-export async function sleep(durationMs: number, signal: AbortSignal | undefined, interruption?: Promise<unknown>): Promise<void> {
+export async function sleep(durationMs: number, signal: Signal, interruption?: Promise<unknown>): Promise<void> {
   let timer: ReturnType<typeof setTimeout> | undefined;
   const elapsed = new Promise((resolve) => {
     timer = setTimeout(resolve, durationMs);

@@ -1,7 +1,3 @@
-import type { Average } from "../chain/average.js";
-import type { TrustedHeader } from "../chain/schema.js";
-import type { Snapshot } from "../trust/snapshot.js";
-
 /** Base class of every failure that the network or an endpoint causes. Invalid arguments throw TypeError or RangeError. */
 export abstract class OracleError extends Error {
   abstract readonly code:
@@ -9,6 +5,9 @@ export abstract class OracleError extends Error {
     | "stale"
     | "future"
     | "skipped"
+    | "unknown"
+    | "truncated"
+    | "unsupported_format"
     | "before_first_round"
     | "incomplete"
     | "fork"
@@ -21,63 +20,37 @@ export abstract class OracleError extends Error {
     | "checkpoint_expired";
 }
 
-/** Certified: too few members priced the pair in this round. */
-export class NoPriceError extends OracleError {
-  readonly code = "no_price";
-  constructor(
-    readonly pair: string,
-    readonly round: number,
-    readonly timestampMs: number,
-  ) {
-    super(`pair ${pair} has no price in round ${round}`);
-  }
-}
-
-/** Certified, but older than two periods plus the tolerated clock skew. `snapshot` holds the stale round. */
-export class StaleError extends OracleError {
-  readonly code: "stale" | "future" = "stale";
-  constructor(
-    readonly snapshot: Snapshot,
-    readonly ageMs: number,
-    message = `round ${snapshot.round} is stale: its age is ${ageMs} ms`,
-  ) {
-    super(message);
-  }
-}
-
-/** A StaleError with a negative age: the local clock is too slow to tell whether the round is fresh. */
-export class FutureError extends StaleError {
-  override readonly code = "future";
-  constructor(snapshot: Snapshot, ageMs: number) {
-    super(snapshot, ageMs, `round ${snapshot.round} is in the future, with an age of ${ageMs} ms: check the local clock`);
-  }
-}
-
 /** Certified: the first round is later than the requested time. */
 export class BeforeFirstRoundError extends OracleError {
   readonly code = "before_first_round";
 }
 
-/** Certified: the pair had no price in part of the window. `average` covers the rest, and lists the gaps. */
-export class GapError extends OracleError {
-  readonly code = "incomplete";
-  constructor(readonly average: Average) {
-    super(`pair ${average.pair} has a price for ${average.coveredMs} ms of the window of ${average.toMs - average.fromMs} ms`);
+/**
+ * Certified: a restart has dropped the rounds after `baseRound`, and the client had verified one of them. Latest reads go on.
+ * Subscriptions and reads of history throw this until `acknowledgeTruncation(restart)`.
+ */
+export class TruncatedError extends OracleError {
+  readonly code = "truncated";
+  constructor(
+    readonly baseRound: number,
+    /** The round number of the restart. */
+    readonly restart: number,
+    /** The newest dropped round that the client had verified. */
+    readonly lostRound: number,
+  ) {
+    super(`the restart of round ${restart} has truncated rounds ${baseRound + 1} to ${lostRound}`);
   }
 }
 
-/** Two certified headers contradict each other. Store both as evidence: the client fails every later read. */
-export class ForkError extends OracleError {
-  readonly code = "fork";
+/** Certified: a restart has lost the round, or its certificate. Unlike a skipped round, it may have been published. */
+export class UnknownError extends OracleError {
+  readonly code = "unknown";
   constructor(
-    readonly trusted: TrustedHeader,
-    readonly conflicting: TrustedHeader,
-    reason: string,
+    readonly round: number,
+    /** The first round after the restart. Undefined if `round` is the restart's base, whose certificate no endpoint has supplied. */
+    readonly nextRound: number | undefined,
   ) {
-    super(
-      `fork: round ${conflicting.round} at height ${conflicting.height} contradicts ` +
-        `verified round ${trusted.round} at height ${trusted.height}: ${reason}`,
-    );
+    super(`round ${round} is unknown since a restart of the network`);
   }
 }
 
@@ -103,7 +76,7 @@ export class NotListedError extends OracleError {
   }
 }
 
-/** A NotListedError for a pair that was listed before. Only the endpoint may attest the earlier listing. */
+/** A NotListedError for a pair that was listed before. */
 export class DelistedError extends NotListedError {
   override readonly code = "delisted";
 }
@@ -116,9 +89,14 @@ export class CheckpointExpiredError extends OracleError {
 /** An uncertified failure of one endpoint. The client fails over, and throws it only if every endpoint fails. */
 export abstract class EndpointError extends OracleError {}
 
-/** Malformed, forged or replayed data, or data of another network. */
+/** Malformed or forged data, or data of another network. */
 export class UnverifiableError extends EndpointError {
   readonly code = "unverifiable";
+}
+
+/** An answer or a checkpoint claims a format that is newer than this SDK. Upgrade the SDK. */
+export class UnsupportedFormatError extends EndpointError {
+  readonly code = "unsupported_format";
 }
 
 /** The endpoint does not have the round yet. */

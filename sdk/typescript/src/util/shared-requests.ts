@@ -1,4 +1,4 @@
-import { raceSignal } from "./cancellation.js";
+import { raceSignal, type Signal } from "./cancellation.js";
 
 interface SharedRequest<Value> {
   promise: Promise<Value>;
@@ -14,7 +14,7 @@ export class SharedRequests<Value> {
     return this.#requests.has(key);
   }
 
-  async join(key: string, signal: AbortSignal | undefined, start: (signal: AbortSignal) => Promise<Value>): Promise<Value> {
+  async join(key: string, signal: Signal, start: (signal: AbortSignal) => Promise<Value>): Promise<Value> {
     signal?.throwIfAborted();
     let request = this.#requests.get(key);
     if (request === undefined) {

@@ -11,6 +11,7 @@ import { startDevnet } from "../support/devnet.js";
 const runFile = promisify(execFile);
 const PACKAGE_URL = new URL("../../", import.meta.url);
 const PACKAGE_SOURCES = ["package.json", "package-lock.json", ".npmrc", "tsconfig.json", "tsconfig.build.json", "src"];
+const LOG_LISTING = '$& console.log("listed:", snapshot.isListed("UNSOURCED-USD"));';
 
 const readme = await readFile(new URL("README.md", PACKAGE_URL), "utf8");
 const snippets = Array.from(readme.matchAll(/^```\w+\n(.*?)^```/gms), ([, text]) => text ?? "");
@@ -52,19 +53,26 @@ test("every snippet of the README runs", { timeout: 600_000 }, async (context) =
   await runFile("bash", ["-ec", installation], { cwd: sourceDirectory, env });
 
   await writeFile(join(projectDirectory, "read.mjs"), singleRead);
-  await writeFile(join(projectDirectory, "engine.mjs"), engine.replace('"ETH-JPY"', '$&, "UNSOURCED-USD"'));
+  await writeFile(
+    join(projectDirectory, "engine.mjs"),
+    engine.replace("EUR-USD", "UNSOURCED-USD").replace("round = snapshot.round;", LOG_LISTING),
+  );
 
   await context.test("the single read prints a price", async (readContext) => {
-    await startProgram(readContext, projectDirectory, ["read.mjs", gateway.api_url])(/value: '[\d.]+'/);
+    await startProgram(readContext, projectDirectory, ["read.mjs", gateway.api_url])(/countedWeight: \d+/);
   });
 
-  await context.test("the engine starts without a checkpoint, and survives an unlisted or unpriced pair", async (runContext) => {
-    const waitForLine = startProgram(runContext, projectDirectory, ["engine.mjs", gateway.api_url]);
-    await waitForLine(/^UNSOURCED-USD paused: unknown_pair$/);
-    await devnet.approveChange("--add-pair", "UNSOURCED-USD");
-    await waitForLine(/^UNSOURCED-USD paused: no_price$/);
-    await waitForLine(/^\d+ ETH-JPY [\d.]+$/);
-  });
+  await context.test(
+    "the engine starts without a checkpoint, and no unlisted or unpriced pair shields an account",
+    async (runContext) => {
+      const waitForLine = startProgram(runContext, projectDirectory, ["engine.mjs", gateway.api_url]);
+      await waitForLine(/^\d+ insolvent liquidate$/);
+      await devnet.approveChange("--add-pair", "UNSOURCED-USD");
+      await waitForLine(/^listed: true$/);
+      await waitForLine(/^\d+ insolvent liquidate$/);
+      await waitForLine(/^\d+ healthy keep$/);
+    },
+  );
 
   await context.test("the engine restarts from its checkpoint, and survives a failed save and a halt", async (runContext) => {
     assert.match(await readFile(join(projectDirectory, "checkpoint.json"), "utf8"), /"terms"/);
@@ -75,6 +83,6 @@ test("every snippet of the README runs", { timeout: 600_000 }, async (context) =
 
     process.kill(gateway.pid, "SIGSTOP");
     await waitForLine(/^engine paused: stale$/).finally(() => process.kill(gateway.pid, "SIGCONT"));
-    await waitForLine(/^\d+ BTC-USD [\d.]+$/);
+    await waitForLine(/^\d+ healthy keep$/);
   });
 });

@@ -148,7 +148,7 @@ test("the SDK follows a live devnet", { timeout: 600_000 }, async (context) => {
       stdio: ["ignore", "pipe", "inherit"],
     });
     const [output] = (await once(child.stdout, "data", { signal }).finally(() => child.kill())) as [Buffer];
-    assert.match(output.toString(), /^round \d+: (BTC-USD [\d.]+|no_price)\n/);
+    assert.match(output.toString(), /^round \d+: BTC-USD [\w.]+, bounds [\w.]+ to [\w.]+\n/);
   });
 
   await context.test("a browser verifies reads and a stream from another origin", async (browserContext) => {

@@ -7,8 +7,8 @@ import { Committee } from "../../src/chain/committee.js";
 import { ZERO_HASH } from "../../src/chain/encoding.js";
 import { Genesis } from "../../src/chain/genesis.js";
 import { encodeVoteMessage, hashHeader } from "../../src/chain/header.js";
-import { computeResultsRoot } from "../../src/chain/results.js";
-import type { CommitteeDocument, Header, Result, Round } from "../../src/chain/schema.js";
+import type { CommitteeDocument, Header, PairResult, Round } from "../../src/chain/schema.js";
+import { addHeader, addResults, computeHistoryRoot, findResult } from "./trees.js";
 
 const scheme = bls12_381.shortSignatures;
 const signMessage = (message: Uint8Array, secret: number, tag: string) =>
@@ -21,8 +21,24 @@ export interface TestCommittee {
   aggregateSecret: number;
 }
 
+export const createdCommittees: TestCommittee[] = [];
+
+/** Returns the fields of version 2 for `pairs`. A pair keeps the ID that it has in `previous`. */
+function createListings(pairs: string[], previous: Committee) {
+  const knownPairs = [
+    ...previous.pairs.map((pair) => ({ pair, pair_id: previous.findPairId(pair) ?? 0, committee_hash: previous.hash })),
+    ...previous.formerPairs.values(),
+  ];
+  let nextId = knownPairs.length;
+  return {
+    pair_ids: pairs.map((pair) => previous.findPairId(pair) ?? nextId++),
+    tolerances_bps: pairs.map(() => 50),
+    former_pairs: knownPairs.filter(({ pair }) => !pairs.includes(pair)).sort((left, right) => left.pair_id - right.pair_id),
+  };
+}
+
 /** Creates four members with the secret keys from `firstSecret` on. */
-export function createCommittee(firstSecret: number, pairs: string[], previousHash = ZERO_HASH): TestCommittee {
+export function createCommittee(firstSecret: number, pairs: string[], previousHash: string, version: 1 | 2 = 2): TestCommittee {
   const secrets = [0, 1, 2, 3].map((index) => firstSecret + index);
   const members = secrets.map((secret) => {
     const key = scheme.getPublicKey(numberToBytesBE(secret, 32)).toBytes();
@@ -34,12 +50,21 @@ export function createCommittee(firstSecret: number, pairs: string[], previousHa
       proof_of_possession: signMessage(key, secret, POSSESSION_TAG),
     };
   });
-  const document = { protocol_version: 1 as const, previous_hash: previousHash, expiry_round: 0, members, pairs };
-  return { document, hash: new Committee(document).hash, aggregateSecret: secrets.reduce((sum, secret) => sum + secret) };
+  const aggregateSecret = secrets.reduce((sum, secret) => sum + secret);
+  const fields = { previous_hash: previousHash, expiry_round: 0, members, pairs };
+  const previous = createdCommittees.find(({ hash }) => hash === previousHash);
+  const keySum = scheme.getPublicKey(numberToBytesBE(aggregateSecret, 32)).toHex();
+  const document: CommitteeDocument =
+    version === 1 || previous === undefined
+      ? { protocol_version: 1, ...fields }
+      : { protocol_version: 2, ...fields, ...createListings(pairs, new Committee(previous.document)), bls_key_sum: keySum };
+  const committee = { document, hash: new Committee(document).hash, aggregateSecret };
+  createdCommittees.push(committee);
+  return committee;
 }
 
-// The first pair never has a price. The mock derives Merkle paths for trees of two leaves only.
-export const firstCommittee = createCommittee(1, ["NIL-USD", "OLD-USD"]);
+// The first pair never has a price.
+export const firstCommittee = createCommittee(1, ["NIL-USD", "OLD-USD"], ZERO_HASH, 1);
 export const secondCommittee = createCommittee(11, ["NIL-USD", "BTC-USD"], firstCommittee.hash);
 export const thirdCommittee = createCommittee(21, ["NIL-USD", "BTC-USD"], secondCommittee.hash);
 
@@ -54,23 +79,59 @@ export const genesisText = JSON.stringify({
 });
 export const genesis = new Genesis(genesisText);
 
+export const setClock = (round: number) => ({ now: () => genesis.getSampleTimeMs(round) });
+
 export interface RoundOverrides {
   next?: TestCommittee;
   /** Default: the round number. Null is no_price. */
   price?: string | null;
   header?: Partial<Header>;
+  /** Replaces fields in the results of all pairs but the first. */
+  result?: Partial<PairResult>;
 }
 
-/** Signs the child of `parent`. */
+function certifyHeader(header: Header, vote: Omit<Round["certificate"], "signature" | "signers">, committee: TestCommittee) {
+  return {
+    ...vote,
+    signature: signMessage(encodeVoteMessage(header, vote), committee.aggregateSecret, SIGNATURE_TAG),
+    signers: "0f",
+  };
+}
+
+function createResult(parent: Header, pair: string, price: string | null, formatVersion: number): PairResult {
+  if (price !== null) {
+    const bounds = { estimate: price, lower_bound: price, upper_bound: price, evidence_age_ms: 0 };
+    return { pair, status: "priced", price, low: price, high: price, counted_weight: 4, ...(formatVersion === 2 && bounds) };
+  }
+  if (formatVersion === 1) return { pair, status: "no_price" };
+  const previous = findResult(parent, pair);
+  const lastPricedRound = previous?.status === "priced" ? parent.round : previous?.last_priced_round;
+  return { pair, status: "no_price", reason: "no_sources", ...(lastPricedRound && { last_priced_round: lastPricedRound }) };
+}
+
+/** Returns `base` as a node serves it that has only the certificate of restart `incarnation`. */
+export const signRestart = (base: Round, incarnation: number, committee: TestCommittee): Round => ({
+  ...base,
+  certificate: certifyHeader(base, { kind: "restart", view: 0, incarnation }, committee),
+  prices: [],
+});
+
+/** Signs the child of `parent`, by default in format 2. */
 export function signRound(parent: Header, round: number, committee: TestCommittee, overrides: RoundOverrides = {}): Round {
-  const { next = committee, price = String(round) } = overrides;
-  const prices = committee.document.pairs.map((pair, index): Result =>
-    index === 0 || price === null
-      ? { pair, status: "no_price" }
-      : { pair, status: "priced", price, low: price, high: price, counted_weight: 4 },
-  );
+  const {
+    next = committee,
+    price = String(round),
+    header: { format_version = 2, incarnation = parent.incarnation } = {},
+  } = overrides;
+  const prices = committee.document.pairs.map((pair, index) => ({
+    ...createResult(parent, pair, index === 0 ? null : price, format_version),
+    ...(index > 0 && overrides.result),
+  }));
   const header: Header = {
     ...genesis.header,
+    format_version,
+    incarnation,
+    previous_timestamp_ms: format_version === 2 ? parent.timestamp_ms : 0,
     height: parent.height + 2,
     round,
     previous_round: parent.round,
@@ -81,12 +142,17 @@ export function signRound(parent: Header, round: number, committee: TestCommitte
     sealed: "0f",
     counted: "0f",
     suspected: "00",
-    results_root: computeResultsRoot(prices),
+    results_root: addResults(prices, new Committee(committee.document), format_version),
     ...overrides.header,
   };
-  const vote = { kind: "finalize" as const, view: 0 };
-  const signature = signMessage(encodeVoteMessage(header, vote), committee.aggregateSecret, SIGNATURE_TAG);
-  return { ...header, hash: hashHeader(header), certificate: { ...vote, signature, signers: "0f" }, prices };
+  if (format_version === 2) header.history_root = overrides.header?.history_root ?? computeHistoryRoot(header);
+  addHeader(header);
+  return {
+    ...header,
+    hash: hashHeader(header),
+    certificate: certifyHeader(header, { kind: "finalize", view: 0 }, committee),
+    prices,
+  };
 }
 
 export const round1 = signRound(genesis.header, 1, firstCommittee);
@@ -105,8 +171,14 @@ export function extendChain(parent: Header, committee: TestCommittee, entries: [
   return rounds;
 }
 
+/** Returns the entries of `extendChain` for the rounds from `first` to `last`. */
+export const listRounds = (first: number, last: number, overrides: RoundOverrides = {}) =>
+  Array.from({ length: last - first + 1 }, (_, index): [number, RoundOverrides] => [first + index, overrides]);
+
 /** Returns `round` with other prices under the original certificate. */
 export const forgePrices = (round: Round): Round => ({
   ...round,
-  prices: round.prices.map((result) => (result.status === "priced" ? { ...result, price: "999" } : result)),
+  prices: round.prices.map((result) =>
+    result.status === "priced" ? createResult(round, result.pair, "999", round.format_version) : result,
+  ),
 });

@@ -1,0 +1,177 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ForkError, GapError, type TruncatedError } from "../src/index.js";
+import * as chain from "./support/chain.js";
+import { collectUntil } from "./support/collect.js";
+import { createClient, type MockOptions, startMockNode } from "./support/mock-node.js";
+import { latestReads, pastReads, resumeClient, withoutRetries } from "./support/reads.js";
+import { getItem } from "./support/vectors.js";
+
+const { extendChain, firstCommittee, secondCommittee, genesis, listRounds, round1, setClock, signRestart, signRound } = chain;
+const timeout = 50_000;
+const getTimeMs = (round: number) => genesis.getSampleTimeMs(round);
+
+// The restart of round 8 continues from round 2, and loses rounds 3 to 5.
+const base = signRound(round1, 2, firstCommittee);
+const lostChain = [round1, base, ...extendChain(base, firstCommittee, listRounds(3, 5))];
+const restart = { header: { incarnation: 8 } };
+const newRounds = extendChain(base, firstCommittee, [[9, restart], ...listRounds(10, 14)]);
+const restartedChain = [round1, base, ...newRounds];
+const uncertifiedChain = restartedChain.with(1, signRestart(base, 8, firstCommittee));
+const truncation = { code: "truncated", baseRound: 2, restart: 8 };
+
+test("a lost round is unknown, and a gap after the restart is skipped", async (context) => {
+  const { client, errors } = createClient([await startMockNode(context, restartedChain)], setClock(14));
+  for (const round of [3, 7]) await assert.rejects(client.getPriceAt("OLD-USD", round), { code: "unknown", round, nextRound: 9 });
+  await assert.rejects(client.getRound(8), { code: "skipped", nextRound: 9 });
+  assert.equal((await client.getRoundAtTime(getTimeMs(3) - 1)).round, 2);
+  await assert.rejects(client.getRoundAtTime(getTimeMs(3)), { code: "unknown" });
+  const error = await client.getAverage("OLD-USD", getTimeMs(2), getTimeMs(8)).catch((cause: unknown) => cause);
+  assert.ok(error instanceof GapError);
+  assert.deepEqual(error.average.gaps, [{ fromMs: getTimeMs(3), toMs: getTimeMs(8), reason: "unknown" }]);
+  assert.deepEqual(errors, []);
+});
+
+test("a restart that keeps the checkpoint truncates nothing", async (context) => {
+  for (const trusted of [[round1], [round1, base]]) {
+    const options = { ...setClock(14), onTruncation: (error: Error) => assert.fail(error) };
+    const client = await resumeClient(context, trusted, [await startMockNode(context, uncertifiedChain)], options);
+    assert.equal((await client.getLatestRound()).round, 14);
+    assert.equal((await client.getRound(1)).hash, round1.hash);
+  }
+});
+
+for (const [name, read] of Object.entries(latestReads))
+  test(`a ${name} reports a truncation once, at any height of the new chain`, async (context) => {
+    for (const lastRound of [9, 11, 12, 14]) {
+      const reports: TruncatedError[] = [];
+      const url = await startMockNode(
+        context,
+        restartedChain.filter(({ round }) => round <= lastRound),
+      );
+      const client = await resumeClient(context, lostChain, [url], {
+        ...setClock(lastRound),
+        onTruncation: (error) => reports.push(error),
+      });
+      if (name === "new subscription") await assert.rejects(read(client), truncation);
+      else assert.equal((await read(client))?.round, lastRound);
+      assert.equal((await client.getPrice("OLD-USD")).round, lastRound);
+      assert.deepEqual(
+        reports.map(({ code, baseRound, restart }) => ({ code, baseRound, restart })),
+        [truncation],
+      );
+    }
+  });
+
+for (const [name, read] of Object.entries(pastReads))
+  test(`a past ${name} needs the acknowledgement of a truncation, also in the next process`, async (context) => {
+    const urls = [await startMockNode(context, restartedChain)];
+    const first = await resumeClient(context, lostChain, urls, setClock(14));
+    await assert.rejects(read(first, round1), truncation);
+    const { client } = createClient(urls, { checkpoint: first.exportCheckpoint(), ...setClock(14) });
+    await assert.rejects(read(client, round1), truncation);
+    assert.throws(client.acknowledgeTruncation.bind(client, 7), /restart is 7, expected 8/);
+    client.acknowledgeTruncation(8);
+    assert.equal((await read(client, round1))?.hash, round1.hash);
+    assert.doesNotMatch(client.exportCheckpoint(), /truncation/);
+  });
+
+test(
+  "a truncation ends a running subscription and drops cached rounds, even if it is acknowledged at once",
+  { timeout },
+  async (context) => {
+    const rounds = [...lostChain];
+    const url = await startMockNode(context, rounds, { sendEvents: (events, response) => response.end(events.join("")) });
+    const { client } = createClient([url], {
+      now: () => getItem(rounds, -1).timestamp_ms,
+      onTruncation: ({ restart }) => {
+        client.acknowledgeTruncation(restart);
+      },
+    });
+    await client.getRound(4);
+    const subscription = client.subscribe();
+    assert.equal((await subscription.next()).value.round, 5);
+    rounds.splice(0, Infinity, ...restartedChain);
+    await assert.rejects(subscription.next(), truncation);
+    await assert.rejects(client.getRound(4), { code: "unknown" });
+    assert.equal(getItem(await collectUntil(client.subscribe({ from: 3 }), () => true), 0).round, 9);
+  },
+);
+
+test("a round outside the chain is refused without an alarm", async (context) => {
+  const urls = [await startMockNode(context, lostChain), await startMockNode(context, restartedChain)];
+  await assert.rejects((await resumeClient(context, restartedChain, urls)).getRound(4), { code: "unknown" });
+  assert.equal((await (await resumeClient(context, restartedChain, urls)).getLatestRound()).round, 14);
+});
+
+test("a restart hides no fork", async (context) => {
+  const handover = signRound(base, 3, firstCommittee, { next: secondCommittee });
+  const branches = {
+    "another value": extendChain(base, firstCommittee, [[5, { price: "666" }], [9, restart], [14]]),
+    "a false skip": extendChain(base, firstCommittee, [[6], [9, restart], [14]]),
+    "an earlier restart": extendChain(base, firstCommittee, [[9, { header: { incarnation: 5 } }], [14]]),
+    "a restart of another committee": [handover, ...extendChain(handover, secondCommittee, [[9, restart], [14]])],
+  };
+  for (const [name, branch] of Object.entries(branches)) {
+    const client = await resumeClient(context, lostChain, [await startMockNode(context, branch)], setClock(14));
+    await assert.rejects(client.getLatestRound(), ForkError, name);
+  }
+});
+
+test("a truncation is recognized across a later handover", async (context) => {
+  const handover = signRound(base, 9, firstCommittee, { ...restart, next: secondCommittee });
+  const url = await startMockNode(context, [handover, ...extendChain(handover, secondCommittee, listRounds(10, 14))]);
+  const client = await resumeClient(context, lostChain, [url], setClock(14));
+  assert.equal((await client.getPrice("BTC-USD")).round, 14);
+  await assert.rejects(client.getRound(9), truncation);
+});
+
+test("a base without its certificate is unknown, and links the rounds around it", async (context) => {
+  const { client } = createClient([await startMockNode(context, uncertifiedChain)], setClock(14));
+  await assert.rejects(client.getRound(2), { code: "unknown", round: 2 });
+  await assert.rejects(client.getRoundAtTime(base.timestamp_ms), { code: "unknown", round: 2 });
+  assert.deepEqual(
+    (await client.getRounds(1, 3)).map(({ round }) => round),
+    [1, 9],
+  );
+  assert.equal(getItem(await client.getRounds(2, 1), 0).round, 9);
+  assert.deepEqual(
+    (await collectUntil(client.subscribe({ from: 1 }), ({ round }) => round > 1)).map(({ round }) => round),
+    [1, 9],
+  );
+});
+
+for (const [name, read] of Object.entries(pastReads)) {
+  test(`one endpoint cannot hide the certified base from a ${name}`, async (context) => {
+    const urls = [await startMockNode(context, uncertifiedChain), await startMockNode(context, restartedChain)];
+    assert.equal((await read(await resumeClient(context, restartedChain, urls), base))?.getHistoricalPrice("OLD-USD").value, "2");
+  });
+
+  test(`no proof replaces the certificate of a base in a ${name}`, async (context) => {
+    const url = await startMockNode(context, restartedChain.with(1, { ...base, certificate: round1.certificate }));
+    const client = await resumeClient(context, restartedChain, [url], withoutRetries);
+    await assert.rejects(read(client, base), { code: "unverifiable", message: /invalid signature/ });
+    await assert.rejects(client.getRounds(1, 3), { code: "unverifiable", message: /invalid signature/ });
+  });
+}
+
+test("the certificate of a restart proves no price, and an invented one hides no round", async (context) => {
+  const answer = { ...signRestart(base, 8, firstCommittee), prices: base.prices };
+  const mock: MockOptions = {
+    intercept: ({ pathname }, response) => pathname.includes("rounds/") && Boolean(response.end(JSON.stringify(answer))),
+  };
+  const client = await resumeClient(context, [round1], [await startMockNode(context, uncertifiedChain, mock)]);
+  await assert.rejects(client.getLatestRound(), { code: "unverifiable", message: /only the certificate of a restart/ });
+  await assert.rejects(client.getRound(2), { code: "unknown" });
+
+  const url = await startMockNode(context, restartedChain.with(3, { ...getItem(newRounds, 1), certificate: answer.certificate }));
+  for (const limit of [2, 3])
+    await assert.rejects((await resumeClient(context, restartedChain, [url])).getRounds(9, limit), { code: "unverifiable" });
+});
+
+test("the certificate of a restart proves a handover", async (context) => {
+  const handover = signRound(round1, 2, firstCommittee, { next: secondCommittee });
+  const rounds = [round1, signRestart(handover, 8, firstCommittee), ...extendChain(handover, secondCommittee, [[9], [10]])];
+  const client = await resumeClient(context, [round1], [await startMockNode(context, rounds)], setClock(10));
+  assert.equal((await client.getPrice("BTC-USD")).value, "10");
+});
