@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -76,35 +77,7 @@ func (l *liquidator) run(ctx context.Context, options client.Options) (err error
 		return err
 	}
 	defer func() { err = errors.Join(err, oracle.Close()) }()
-	view := oracle.OpenView(ctx)
-	defer view.Close()
-	for lastRound := uint64(0); err == nil; {
-		// After a backlog, only the newest prices say who is insolvent now, so rounds may be skipped.
-		snapshot, waitErr := view.WaitForRound(ctx, lastRound)
-		switch {
-		case ctx.Err() != nil:
-			return nil
-		case waitErr == nil:
-			lastRound = snapshot.Header.Round
-			err = l.processRound(convertSnapshot(snapshot))
-		case errors.Is(waitErr, client.ErrStale), errors.Is(waitErr, client.ErrUnavailable):
-			fmt.Fprintf(l.log, "halted, no liquidations: %v\n", waitErr)
-		default:
-			err = waitErr
-		}
-	}
-	return err
-}
-
-// convertSnapshot takes all prices from one round, so that no account is valued at a mixture of two.
-func convertSnapshot(snapshot *client.Snapshot) engine.Round {
-	round := engine.Round{Number: snapshot.Header.Round}
-	for price := range snapshot.HistoricalPrices() {
-		round.Pairs = append(round.Pairs, price.Pair)
-		round.Prices = append(round.Prices, price.Value)
-	}
-	round.IsStale = snapshot.CheckAge() != nil
-	return round
+	return engine.FollowRounds(ctx, oracle, l.processRound, func(err error) { fmt.Fprintf(l.log, "halted, no liquidations: %v\n", err) })
 }
 
 func (l *liquidator) processRound(round engine.Round) (err error) {
@@ -117,13 +90,17 @@ func (l *liquidator) processRound(round engine.Round) (err error) {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(l.output, "round %d: %d liquidated, %d open, %d of them without a price, in %s\n",
-			round.Number, len(result.Liquidated), result.OpenCount, result.UnpricedCount, time.Since(startedAt).Round(100*time.Microsecond))
-	case len(round.Prices) == 0:
+		fmt.Fprintf(l.output, "round %d: %d liquidated, %d open, %d of them with an unbounded position, in %s\n", round.Number,
+			len(result.Liquidated), result.OpenCount, result.UnboundedCount, time.Since(startedAt).Round(100*time.Microsecond))
+	case !slices.ContainsFunc(round.Quotes, engine.Quote.HasBounds):
 		fmt.Fprintf(l.output, "round %d: no prices to open accounts at\n", round.Number)
 	default:
-		l.config.Pairs = round.Pairs
-		l.config.OpeningPrices = round.Prices
+		l.config.Pairs, l.config.OpeningPrices = round.Pairs, make([]float64, len(round.Pairs))
+		for index, quote := range round.Quotes {
+			if quote.HasBounds() {
+				l.config.OpeningPrices[index] = quote.Estimate
+			}
+		}
 		l.book, err = engine.GenerateBook(l.config)
 		if err != nil {
 			return err

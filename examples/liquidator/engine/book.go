@@ -1,4 +1,4 @@
-// Package engine re-margins a book of loans and margin accounts against the prices of one round.
+// Package engine re-margins a book of loans and margin accounts against the certified bounds of one round.
 package engine
 
 import (
@@ -15,23 +15,37 @@ const (
 	maxAccountCount = 100_000_000
 	// meanMargin is the mean of a generated account's health above 1.
 	meanMargin = 0.25
+	// One account in secondCollateralInterval holds up to maxSecondCollateralShare of its collateral in a further pair.
+	secondCollateralInterval, maxSecondCollateralShare = 4, 0.02
 )
 
 // account is insolvent when its health, the value of its collateral over that of its debt, is
 // below 1. A position is worth its quantity times its pair's price, in the venue's settlement
-// currency. collateralQuantity is net of the venue's haircut.
+// currency. collateralQuantities are net of the venue's haircut. No pair is both collateral and debt.
 type account struct {
-	collateralQuantity, debtQuantity float64
-	// The index len(Book.pairs) is cash.
-	collateralPair, debtPair uint16
-	isClosed                 bool
+	collateralQuantities [2]float64
+	debtQuantity         float64
+	// The index after the book's last pair is cash.
+	collateralPairs [2]uint16
+	debtPair        uint16
+	isClosed        bool
 }
 
 // Book holds the accounts. It is not safe for concurrent use.
 type Book struct {
-	pairs     []string
-	accounts  []account
-	lastRound uint64
+	pairIndexes map[string]int
+	// lastUpperBounds holds each pair's newest upper bound, or its opening price.
+	lastUpperBounds []float64
+	accounts        []account
+	lastRound       uint64
+}
+
+func newBook(pairs []string, openingPrices []float64, accounts []account) *Book {
+	book := &Book{pairIndexes: map[string]int{}, lastUpperBounds: slices.Clone(openingPrices), accounts: accounts}
+	for index, pair := range pairs {
+		book.pairIndexes[pair] = index
+	}
+	return book
 }
 
 // BookConfig describes a generated book.
@@ -43,7 +57,7 @@ type BookConfig struct {
 	Pairs    []string
 	// OpeningPrices has one element per pair. Every account is solvent at these prices, and a pair
 	// with price 0 gets no accounts.
-	OpeningPrices []chain.Decimal
+	OpeningPrices []float64
 }
 
 // GenerateBook returns equal numbers of long positions, short positions and loans of one asset against another.
@@ -65,7 +79,7 @@ func GenerateBook(config BookConfig) (*Book, error) {
 	var cumulativeWeights []float64
 	totalWeight := 0.0
 	for index, price := range config.OpeningPrices {
-		if !price.IsZero() {
+		if price > 0 {
 			totalWeight += math.Pow(float64(index+1), -config.PairZipf)
 			pricedPairs, cumulativeWeights = append(pricedPairs, uint16(index)), append(cumulativeWeights, totalWeight)
 		}
@@ -78,46 +92,36 @@ func GenerateBook(config BookConfig) (*Book, error) {
 		index, _ := slices.BinarySearch(cumulativeWeights, random.Float64()*totalWeight)
 		return pricedPairs[index]
 	}
-	book := &Book{pairs: slices.Clone(config.Pairs), accounts: make([]account, config.AccountCount)}
-	values, cash := book.convertPrices(config.Pairs, config.OpeningPrices), uint16(len(config.Pairs))
-	for index := range book.accounts {
-		collateralPair, debtPair := drawPair(), drawPair()
-		switch {
-		case index%3 == 0:
-			collateralPair = cash
-		case index%3 == 1 || collateralPair == debtPair:
-			debtPair = cash
-		}
-		debtValue := 5000 * math.Exp(1.5*random.NormFloat64())
-		book.accounts[index] = account{
-			collateralQuantity: debtValue * (1 + meanMargin*random.ExpFloat64()) / values[collateralPair],
-			debtQuantity:       debtValue / values[debtPair],
-			collateralPair:     collateralPair,
-			debtPair:           debtPair,
-		}
+	accounts, prices := make([]account, config.AccountCount), append(slices.Clone(config.OpeningPrices), 1)
+	for index := range accounts {
+		accounts[index] = generateAccount(index, random, drawPair, prices)
 	}
-	return book, nil
+	return newBook(config.Pairs, config.OpeningPrices, accounts), nil
 }
 
-// convertPrices returns the prices in the book's pair order, followed by cash. Matching by name
-// survives a committee change that reorders the pairs. An absent or unpriced pair is NaN.
-func (b *Book) convertPrices(pairs []string, prices []chain.Decimal) []float64 {
-	pricesByPair := make(map[string]chain.Decimal, len(pairs))
-	for index, pair := range pairs {
-		pricesByPair[pair] = prices[index]
+// generateAccount returns an account that is solvent at prices, whose last element is cash.
+func generateAccount(index int, random *rand.Rand, drawPair func() uint16, prices []float64) account {
+	collateralPair, debtPair, cash := drawPair(), drawPair(), uint16(len(prices)-1)
+	switch {
+	case index%3 == 0:
+		collateralPair = cash
+	case index%3 == 1 || collateralPair == debtPair:
+		debtPair = cash
 	}
-	values := make([]float64, 0, len(b.pairs)+1)
-	for _, pair := range b.pairs {
-		value := math.NaN()
-		if price := pricesByPair[pair]; !price.IsZero() {
-			value = price.Float64()
+	secondPair, secondShare := cash, 0.0
+	if index%secondCollateralInterval == 0 {
+		if pair := drawPair(); pair != debtPair {
+			secondPair, secondShare = pair, maxSecondCollateralShare*random.Float64()
 		}
-		values = append(values, value)
 	}
-	return append(values, 1)
-}
-
-// computeHealth returns NaN if either position has no price.
-func (a *account) computeHealth(values []float64) float64 {
-	return a.collateralQuantity * values[a.collateralPair] / (a.debtQuantity * values[a.debtPair])
+	debt := 5000 * math.Exp(1.5*random.NormFloat64())
+	collateral := debt * (1 + meanMargin*random.ExpFloat64())
+	return account{
+		collateralQuantities: [2]float64{
+			collateral * (1 - secondShare) / prices[collateralPair], collateral * secondShare / prices[secondPair],
+		},
+		debtQuantity:    debt / prices[debtPair],
+		collateralPairs: [2]uint16{collateralPair, secondPair},
+		debtPair:        debtPair,
+	}
 }
