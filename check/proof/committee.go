@@ -16,11 +16,42 @@ type Committee struct {
 	ExpiryRound     uint64   `json:"expiry_round"`
 	Members         []Member `json:"members"`
 	Pairs           []string `json:"pairs"`
+
+	PairIDs       []int        `json:"pair_ids,omitzero"`
+	TolerancesBps []int        `json:"tolerances_bps,omitzero"`
+	FormerPairs   []FormerPair `json:"former_pairs,omitzero"`
+	BLSKeySum     Bytes        `json:"bls_key_sum,omitzero"`
 }
 
-// ComputeHash returns the committee hash.
+// FormerPair is a delisted pair.
+type FormerPair struct {
+	Pair          string `json:"pair"`
+	PairID        int    `json:"pair_id"`
+	CommitteeHash Hash   `json:"committee_hash"`
+}
+
+// format1ToleranceBps is the tolerance of every pair in a committee of format 1.
+const format1ToleranceBps = 50
+
+func (c *Committee) countPairIDs() int { return len(c.Pairs) + len(c.FormerPairs) }
+
+func (c *Committee) getPairID(index int) int {
+	if c.ProtocolVersion == Format1 {
+		return index
+	}
+	return c.PairIDs[index]
+}
+
+func (c *Committee) getToleranceBps(index int) int64 {
+	if c.ProtocolVersion == Format1 {
+		return format1ToleranceBps
+	}
+	return int64(c.TolerancesBps[index])
+}
+
+// ComputeHash returns the committee hash, or zero for a document that has no encoding.
 func (c *Committee) ComputeHash() Hash {
-	m := newMessage("committee").u16(c.ProtocolVersion).hash(c.PreviousHash).u64(c.ExpiryRound).u16(len(c.Members))
+	m := newMessage(c.ProtocolVersion, "committee").u16(c.ProtocolVersion).hash(c.PreviousHash).u64(c.ExpiryRound).u16(len(c.Members))
 	for _, member := range c.Members {
 		m = m.text(member.Name).i64(member.Weight).hash(member.PublicKey).raw(member.BLSPublicKey).raw(member.ProofOfPossession)
 	}
@@ -28,7 +59,30 @@ func (c *Committee) ComputeHash() Hash {
 	for _, pair := range c.Pairs {
 		m = m.text(pair)
 	}
-	return m.sum()
+	if c.ProtocolVersion == Format1 {
+		return m.sum()
+	}
+	if len(c.PairIDs) != len(c.Pairs) || len(c.TolerancesBps) != len(c.Pairs) || len(c.Pairs) == 0 || len(c.Members) == 0 {
+		return Hash{}
+	}
+	pairsByID := map[int]string{}
+	for index, pair := range c.Pairs {
+		m, pairsByID[c.PairIDs[index]] = m.u16(c.PairIDs[index]).u16(c.TolerancesBps[index]), pair
+	}
+	m = m.u16(len(c.FormerPairs))
+	for _, former := range c.FormerPairs {
+		m, pairsByID[former.PairID] = m.text(former.Pair).u16(former.PairID).hash(former.CommitteeHash), former.Pair
+	}
+	var keyLeaves, pairLeaves []Hash
+	for _, member := range c.Members {
+		keyLeaves = append(keyLeaves, message{}.i64(member.Weight).raw(member.BLSPublicKey).sumKeccak())
+	}
+	for pairID := range c.countPairIDs() {
+		pairLeaves = append(pairLeaves, message(pairsByID[pairID]).sumKeccak())
+	}
+	return newMessage(Format2, "committee").u16(len(c.Members)).i64(c.TotalWeight()).raw(c.BLSKeySum).
+		hash(computeTreeRoot(keyLeaves, hashKeccakNode)).u16(len(pairLeaves)).hash(computeTreeRoot(pairLeaves, hashKeccakNode)).
+		hash(m.raw(c.BLSKeySum).sum()).sumKeccak()
 }
 
 // SumWeight returns the weight of the members whose index is selected.
@@ -60,9 +114,9 @@ type Genesis struct {
 // BuildHeader returns the parent of the first round.
 func (g *Genesis) BuildHeader() *Header {
 	committeeHash := g.Committee.ComputeHash()
-	networkID := newMessage("genesis").text(g.NetworkName).i64(g.GenesisTimeMs).i64(g.PeriodMs).
+	networkID := newMessage(Format1, "genesis").text(g.NetworkName).i64(g.GenesisTimeMs).i64(g.PeriodMs).
 		i64(g.EpochRounds).i64(g.MaxClockSkewMs).hash(committeeHash).sum()
-	return &Header{FormatVersion: 1, NetworkID: networkID, NextCommitteeHash: committeeHash}
+	return &Header{FormatVersion: Format1, NetworkID: networkID, NextCommitteeHash: committeeHash}
 }
 
 // SampleTimeMs returns the scheduled sample time of round.

@@ -9,7 +9,12 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"golang.org/x/crypto/sha3"
 )
+
+// The formats of headers and committees.
+const Format1, Format2 = 1, 2
 
 // Bytes is a byte string that is hex in JSON.
 type Bytes []byte
@@ -29,10 +34,15 @@ func NewBitmap(memberCount int) Bytes { return make(Bytes, (memberCount+7)/8) }
 // HasBit reports whether the bitmap b holds the member index.
 func (b Bytes) HasBit(index int) bool { return index/8 < len(b) && b[index/8]>>(index%8)&1 == 1 }
 
+// isBitmapOver reports whether b has the length for bitCount bits, and no later bit.
+func (b Bytes) isBitmapOver(bitCount int) bool {
+	return len(b) == (bitCount+7)/8 && b[len(b)-1]>>((bitCount-1)%8) <= 1
+}
+
 // SetBit adds the member index to the bitmap b.
 func (b Bytes) SetBit(index int) { b[index/8] |= 1 << (index % 8) }
 
-// Hash is a SHA-256 digest. The zero value means "none".
+// Hash is a digest or another word of 32 bytes. The zero value means "none".
 type Hash [sha256.Size]byte
 
 // MarshalText implements encoding.TextMarshaler.
@@ -107,7 +117,9 @@ func (p *Price) UnmarshalText(text []byte) error {
 // message accumulates the bytes that are hashed or signed. Its methods are the notation of docs/formats.md.
 type message []byte
 
-func newMessage(domain string) message { return message{}.text("pico-oracle/v1/" + domain) }
+func newMessage(formatVersion int, domain string) message {
+	return message{}.text(fmt.Sprintf("pico-oracle/v%d/%s", formatVersion, domain))
+}
 
 func (m message) u16(value int) message      { return binary.BigEndian.AppendUint16(m, uint16(value)) }
 func (m message) u32(value uint32) message   { return binary.BigEndian.AppendUint32(m, value) }
@@ -118,3 +130,9 @@ func (m message) hash(value Hash) message    { return m.raw(value[:]) }
 func (m message) bytes(value []byte) message { return m.u16(len(value)).raw(value) }
 func (m message) text(value string) message  { return m.bytes([]byte(value)) }
 func (m message) sum() Hash                  { return sha256.Sum256(m) }
+
+func (m message) sumKeccak() Hash {
+	digest := sha3.NewLegacyKeccak256()
+	digest.Write(m)
+	return Hash(digest.Sum(nil))
+}

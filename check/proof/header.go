@@ -31,20 +31,62 @@ type Header struct {
 	Counted              Bytes `json:"counted"`
 	Suspected            Bytes `json:"suspected"`
 	ResultsRoot          Hash  `json:"results_root"`
+	Incarnation          int64 `json:"incarnation,omitzero"`
+	PreviousTimestampMs  int64 `json:"previous_timestamp_ms,omitzero"`
+	HistoryRoot          Hash  `json:"history_root,omitzero"`
 }
 
 // ComputeHash returns the header hash.
 func (h *Header) ComputeHash() Hash {
-	return newMessage("header").u16(h.FormatVersion).hash(h.NetworkID).i64(h.Height).i64(h.Round).
+	m := newMessage(h.FormatVersion, "header").u16(h.FormatVersion).hash(h.NetworkID).i64(h.Height).i64(h.Round).
 		i64(h.PreviousRound).hash(h.PreviousHash).i64(h.TimestampMs).
 		hash(h.CommitteeHash).hash(h.NextCommitteeHash).hash(h.PendingCommitteeHash).i64(h.ActivationRound).
-		hash(h.SealHash).bytes(h.Sealed).bytes(h.Counted).bytes(h.Suspected).hash(h.ResultsRoot).sum()
+		hash(h.SealHash).bytes(h.Sealed).bytes(h.Counted).bytes(h.Suspected).hash(h.ResultsRoot)
+	if h.FormatVersion == Format1 {
+		return m.sum()
+	}
+	var flags byte
+	if bytes.Equal(h.Counted, h.Sealed) {
+		flags++
+	}
+	if h.NextCommitteeHash != h.CommitteeHash {
+		flags += 2
+	}
+	return newMessage(Format2, "header").i64(h.Round).i64(h.TimestampMs).i64(h.PreviousTimestampMs).raw([]byte{flags}).hash(h.ResultsRoot).
+		hash(m.i64(h.Incarnation).i64(h.PreviousTimestampMs).hash(h.HistoryRoot).sum()).sumKeccak()
 }
+
+// Scope is what every signature and digest binds besides its own content.
+type Scope struct {
+	FormatVersion            int
+	NetworkID, CommitteeHash Hash
+	Incarnation              int64
+}
+
+// GetScope returns the scope of the header's votes, and of its round's commits.
+func (h *Header) GetScope() Scope {
+	return Scope{h.FormatVersion, h.NetworkID, h.CommitteeHash, h.Incarnation}
+}
+
+func (s Scope) newMessage(domain string) message {
+	m := newMessage(s.FormatVersion, domain).hash(s.NetworkID)
+	switch {
+	case s.FormatVersion != Format1:
+		return m.hash(s.CommitteeHash).i64(s.Incarnation)
+	case domain != "vote":
+		return m.hash(s.CommitteeHash)
+	}
+	return m
+}
+
+// FollowsRestart reports whether the parent of h is the base of a restart.
+func (h *Header) FollowsRestart() bool { return h.Incarnation > h.PreviousRound }
 
 // Extends reports whether h directly follows parent.
 func (h *Header) Extends(parent *Header) bool {
 	return h.Height == parent.Height+2 && h.PreviousRound == parent.Round && h.Round > parent.Round &&
-		h.PreviousHash == parent.ComputeHash() && h.CommitteeHash == parent.NextCommitteeHash
+		h.PreviousHash == parent.ComputeHash() && h.CommitteeHash == parent.NextCommitteeHash &&
+		h.FormatVersion >= parent.FormatVersion && h.Incarnation <= h.Round && (h.Incarnation == parent.Incarnation || h.FollowsRestart())
 }
 
 // Vote is one member's vote, or the aggregate vote of a certificate.
@@ -56,11 +98,11 @@ type Vote struct {
 }
 
 // BuildMessage returns the bytes that the vote signs.
-func (v Vote) BuildMessage(networkID Hash, height int64) []byte {
-	return newMessage("vote").hash(networkID).i64(height).raw([]byte{voteKindCodes[v.Kind]}).u32(v.View).hash(v.BlockHash)
+func (v Vote) BuildMessage(scope Scope, height int64) []byte {
+	return scope.newMessage("vote").i64(height).raw([]byte{voteKindCodes[v.Kind]}).u32(v.View).hash(v.BlockHash)
 }
 
-func (v Vote) verifySignature(networkID Hash, height int64, committee *Committee, signers Bytes) error {
+func (v Vote) verifySignature(scope Scope, height int64, committee *Committee, signers Bytes) error {
 	var keys []*blst.P2Affine
 	for index, member := range committee.Members {
 		if signers.HasBit(index) {
@@ -72,7 +114,7 @@ func (v Vote) verifySignature(networkID Hash, height int64, committee *Committee
 		}
 	}
 	signature := new(blst.P1Affine).Uncompress(v.Signature)
-	if signature == nil || !signature.FastAggregateVerify(true, keys, v.BuildMessage(networkID, height), []byte(signatureTag)) {
+	if signature == nil || !signature.FastAggregateVerify(true, keys, v.BuildMessage(scope, height), []byte(signatureTag)) {
 		return errors.New("invalid vote signature")
 	}
 	return nil
@@ -82,24 +124,48 @@ func (v Vote) verifySignature(networkID Hash, height int64, committee *Committee
 type Certificate struct {
 	Vote
 	Signers Bytes `json:"signers"`
+	// Incarnation is set for the kind restart.
+	Incarnation int64 `json:"incarnation,omitzero"`
+}
+
+// IsRestart reports whether the certificate is that of a restart, which proves no result.
+func (c Certificate) IsRestart() bool { return c.Kind == "restart" }
+
+// VerifyRestart checks that committee has agreed to continue the chain from base.
+func (c Certificate) VerifyRestart(networkID Hash, committee *Committee, base *Header) error {
+	if !c.IsRestart() || c.Incarnation <= base.Round {
+		return fmt.Errorf("a %q certificate of incarnation %d is no restart after round %d", c.Kind, c.Incarnation, base.Round)
+	}
+	c.Kind, c.BlockHash = "finalize", newMessage(Format2, "restart").hash(base.ComputeHash()).sum()
+	return errors.Join(base.checkScope(networkID, committee),
+		c.verifyQuorum(Scope{Format2, networkID, base.CommitteeHash, c.Incarnation}, 0, committee))
+}
+
+func (h *Header) checkScope(networkID Hash, committee *Committee) error {
+	isFormat1 := h.FormatVersion == Format1 && h.Incarnation == 0 && h.PreviousTimestampMs == 0 && h.HistoryRoot == Hash{}
+	if !isFormat1 && h.FormatVersion != Format2 || h.NetworkID != networkID || h.CommitteeHash != committee.ComputeHash() {
+		return errors.New("the header has another format_version, network_id or committee_hash")
+	}
+	return nil
 }
 
 // VerifyFinal checks that the certificate makes header final under committee.
 func (c Certificate) VerifyFinal(networkID Hash, committee *Committee, header *Header) error {
-	if header.FormatVersion != 1 || header.NetworkID != networkID || header.CommitteeHash != committee.ComputeHash() {
-		return errors.New("the header has another format_version, network_id or committee_hash")
-	}
 	isFast := c.Kind == "notarize" && c.View == 0 && bytes.Equal(header.Counted, header.Sealed)
 	if c.Kind != "finalize" && !isFast {
 		return fmt.Errorf("a %q certificate of view %d is not final", c.Kind, c.View)
 	}
+	c.BlockHash = header.ComputeHash()
+	return errors.Join(header.checkScope(networkID, committee), c.verifyQuorum(header.GetScope(), header.Height, committee))
+}
+
+func (c Certificate) verifyQuorum(scope Scope, height int64, committee *Committee) error {
 	memberCount := len(committee.Members)
-	if len(c.Signers) != (memberCount+7)/8 || c.Signers[len(c.Signers)-1]>>((memberCount-1)%8) > 1 {
+	if !c.Signers.isBitmapOver(memberCount) {
 		return fmt.Errorf("signers %x is not a bitmap over %d members", c.Signers, memberCount)
 	}
 	if weight := committee.SumWeight(c.Signers.HasBit); !committee.IsQuorum(weight) {
 		return fmt.Errorf("signer weight %d of %d is not a quorum", weight, committee.TotalWeight())
 	}
-	c.BlockHash = header.ComputeHash()
-	return c.verifySignature(networkID, header.Height, committee, c.Signers)
+	return c.verifySignature(scope, height, committee, c.Signers)
 }

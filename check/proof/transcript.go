@@ -15,20 +15,27 @@ type Commit struct {
 }
 
 // BuildMessage returns the bytes that the commit signs at the seal height.
-func (c *Commit) BuildMessage(networkID, committeeHash Hash, height int64) []byte {
-	return newMessage("commit").hash(networkID).hash(committeeHash).i64(height).u16(c.MemberIndex).i64(c.Round).hash(c.Digest)
+func (c *Commit) BuildMessage(scope Scope, height int64) []byte {
+	return scope.newMessage("commit").i64(height).u16(c.MemberIndex).i64(c.Round).hash(c.Digest)
 }
 
 // Seal fixes the commits of a round.
 type Seal struct {
-	Height     int64    `json:"height"`
-	ParentHash Hash     `json:"parent_hash"`
-	Round      int64    `json:"round"`
-	Commits    []Commit `json:"commits"`
+	Height      int64    `json:"height"`
+	ParentHash  Hash     `json:"parent_hash,omitzero"`
+	Incarnation int64    `json:"incarnation,omitzero"`
+	Round       int64    `json:"round"`
+	Commits     []Commit `json:"commits"`
 }
 
-func (s *Seal) computeHash() Hash {
-	m := newMessage("seal").i64(s.Height).hash(s.ParentHash).i64(s.Round).u16(len(s.Commits))
+func (s *Seal) computeHash(formatVersion int) Hash {
+	m := newMessage(formatVersion, "seal").i64(s.Height)
+	if formatVersion == Format1 {
+		m = m.hash(s.ParentHash)
+	} else {
+		m = m.i64(s.Incarnation)
+	}
+	m = m.i64(s.Round).u16(len(s.Commits))
 	for _, commit := range s.Commits {
 		m = m.u16(commit.MemberIndex).i64(commit.Round).hash(commit.Digest).raw(commit.Signature)
 	}
@@ -37,16 +44,26 @@ func (s *Seal) computeHash() Hash {
 
 // Reveal is the opening of a commit.
 type Reveal struct {
-	MemberIndex int     `json:"member_index"`
-	Salt        Hash    `json:"salt"`
-	SampledAtMs int64   `json:"sampled_at_ms"`
-	Approvals   []Hash  `json:"approvals"`
-	Prices      []Price `json:"prices"`
+	MemberIndex int      `json:"member_index"`
+	Salt        Hash     `json:"salt"`
+	SampledAtMs int64    `json:"sampled_at_ms"`
+	Approvals   []Hash   `json:"approvals"`
+	Prices      []Price  `json:"prices"`
+	Bounds      []Bounds `json:"bounds,omitzero"`
+	Closed      Bytes    `json:"closed,omitzero"`
 }
 
-// ComputeDigest returns the digest that the reveal opens for publicKey, in the round after parent.
-func (r *Reveal) ComputeDigest(parent *Header, round int64, publicKey Hash) Hash {
-	m := newMessage("commitment").hash(parent.NetworkID).hash(parent.NextCommitteeHash).i64(parent.Height + 1).i64(round).
+// hasEveryPair reports whether the report has the lists of formatVersion, each with pairCount entries.
+func (r *Reveal) hasEveryPair(formatVersion, pairCount int) bool {
+	if formatVersion == Format1 {
+		return len(r.Prices) == pairCount && len(r.Bounds)+len(r.Closed) == 0
+	}
+	return len(r.Prices) == pairCount && len(r.Bounds) == pairCount && r.Closed.isBitmapOver(pairCount)
+}
+
+// ComputeDigest returns the digest that the reveal opens for publicKey in seal.
+func (r *Reveal) ComputeDigest(scope Scope, seal *Seal, publicKey Hash) Hash {
+	m := scope.newMessage("commitment").i64(seal.Height).i64(seal.Round).
 		hash(publicKey).hash(r.Salt).i64(r.SampledAtMs).u16(len(r.Approvals))
 	for _, approval := range r.Approvals {
 		m = m.hash(approval)
@@ -55,7 +72,10 @@ func (r *Reveal) ComputeDigest(parent *Header, round int64, publicKey Hash) Hash
 	for _, price := range r.Prices {
 		m = m.u32(uint32(price))
 	}
-	return m.sum()
+	for _, bounds := range r.Bounds {
+		m = m.raw(bounds.encode())
+	}
+	return m.raw(r.Closed).sum()
 }
 
 // Transcript is a round's seal and counted reveals.
@@ -68,10 +88,11 @@ type Transcript struct {
 // its commits, and that each reveal opens its own member's commit.
 func (t *Transcript) Verify(committee *Committee, parent, header *Header) error {
 	seal := &t.Seal
-	if seal.computeHash() != header.SealHash || seal.Height != parent.Height+1 || seal.ParentHash != parent.ComputeHash() {
+	if seal.computeHash(header.FormatVersion) != header.SealHash || seal.Height != parent.Height+1 || seal.Incarnation != header.Incarnation ||
+		header.FormatVersion == Format1 && seal.ParentHash != parent.ComputeHash() {
 		return errors.New("the seal does not match seal_hash or the parent")
 	}
-	digests, err := seal.verifyCommits(committee, parent)
+	digests, err := seal.verifyCommits(header.GetScope(), committee, parent)
 	if err != nil {
 		return err
 	}
@@ -82,8 +103,8 @@ func (t *Transcript) Verify(committee *Committee, parent, header *Header) error 
 		if !isSealed || index <= previousIndex || !header.Counted.HasBit(index) {
 			return fmt.Errorf("the reveal of member %d is repeated, unsealed or uncounted", index)
 		}
-		if len(reveal.Prices) != len(committee.Pairs) ||
-			reveal.ComputeDigest(parent, seal.Round, committee.Members[index].PublicKey) != digest {
+		if !reveal.hasEveryPair(header.FormatVersion, len(committee.Pairs)) ||
+			reveal.ComputeDigest(header.GetScope(), seal, committee.Members[index].PublicKey) != digest {
 			return fmt.Errorf("the reveal of member %d does not open its commit", index)
 		}
 		previousIndex = index
@@ -102,18 +123,17 @@ func (t *Transcript) sumRevealWeight(committee *Committee) (weight int64) {
 }
 
 // verifyCommits returns the digests of the sealed members by index.
-func (s *Seal) verifyCommits(committee *Committee, parent *Header) (map[int]Hash, error) {
+func (s *Seal) verifyCommits(scope Scope, committee *Committee, parent *Header) (map[int]Hash, error) {
 	digests := map[int]Hash{}
 	var rounds samples
 	previousIndex := -1
 	for _, commit := range s.Commits {
 		index := commit.MemberIndex
-		if index <= previousIndex || index >= len(committee.Members) || commit.Round <= parent.Round {
+		if index <= previousIndex || index >= len(committee.Members) || commit.Round <= parent.Round || commit.Round < s.Incarnation {
 			return nil, fmt.Errorf("the commit of member %d for round %d is repeated, old or from a non-member", index, commit.Round)
 		}
 		member := committee.Members[index]
-		if !ed25519.Verify(member.PublicKey[:], commit.BuildMessage(parent.NetworkID, parent.NextCommitteeHash, s.Height),
-			commit.Signature) {
+		if !ed25519.Verify(member.PublicKey[:], commit.BuildMessage(scope, s.Height), commit.Signature) {
 			return nil, fmt.Errorf("the commit of member %d has an invalid signature", index)
 		}
 		if commit.Round == s.Round {
@@ -130,6 +150,8 @@ func (s *Seal) verifyCommits(committee *Committee, parent *Header) (map[int]Hash
 
 // Evidence is a proof that a member equivocated.
 type Evidence struct {
+	FormatVersion int      `json:"format_version,omitzero"`
+	Incarnation   int64    `json:"incarnation,omitzero"`
 	CommitteeHash Hash     `json:"committee_hash"`
 	Height        int64    `json:"height"`
 	MemberIndex   int      `json:"member_index"`
@@ -142,8 +164,9 @@ func (e *Evidence) Verify(networkID Hash, committee *Committee) error {
 	if e.MemberIndex < 0 || e.MemberIndex >= len(committee.Members) || !e.isConflict() {
 		return fmt.Errorf("the evidence against member %d holds no conflict", e.MemberIndex)
 	}
+	scope := Scope{max(Format1, e.FormatVersion), networkID, e.CommitteeHash, e.Incarnation}
 	for _, commit := range e.Commits {
-		signed := commit.BuildMessage(networkID, e.CommitteeHash, e.Height)
+		signed := commit.BuildMessage(scope, e.Height)
 		if commit.MemberIndex != e.MemberIndex || !ed25519.Verify(committee.Members[e.MemberIndex].PublicKey[:], signed, commit.Signature) {
 			return fmt.Errorf("member %d did not sign a commit of the evidence", e.MemberIndex)
 		}
@@ -151,7 +174,7 @@ func (e *Evidence) Verify(networkID Hash, committee *Committee) error {
 	signers := NewBitmap(len(committee.Members))
 	signers.SetBit(e.MemberIndex)
 	for _, vote := range e.Votes {
-		if err := vote.verifySignature(networkID, e.Height, committee, signers); err != nil {
+		if err := vote.verifySignature(scope, e.Height, committee, signers); err != nil {
 			return err
 		}
 	}

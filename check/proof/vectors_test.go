@@ -13,15 +13,32 @@ type roundVector struct {
 	Index       int
 	Header      *Header
 	Certificate Certificate
-	Results     []Result
-	Hash        Hash
-	Paths       [][]Hash
-	Transcript  Transcript
+	Results     []struct {
+		Result
+		Bounds Bounds
+	}
+	Hash       Hash
+	Paths      [][]Hash
+	Transcript Transcript
+}
+
+func (v *roundVector) decodeResults() (results []Result) {
+	for _, coded := range v.Results {
+		results = append(results, coded.WithBounds(coded.Bounds))
+	}
+	return results
 }
 
 func TestPublishedVectors(t *testing.T) {
+	for _, name := range []string{"vectors.json", "vectors-2.json"} {
+		t.Run(name, func(t *testing.T) { checkVectors(t, "../../chain/testdata/"+name) })
+	}
+}
+
+func checkVectors(t *testing.T, path string) {
 	var vectors struct {
-		Prices []struct {
+		RestartCertificate Certificate `json:"restart_certificate"`
+		Prices             []struct {
 			Code   uint32
 			Output Price
 		}
@@ -37,7 +54,7 @@ func TestPublishedVectors(t *testing.T) {
 			Evidence Evidence
 		}
 	}
-	content, err := os.ReadFile("../../chain/testdata/vectors.json")
+	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(content, &vectors))
 	for _, vector := range vectors.Prices {
@@ -56,21 +73,32 @@ func TestPublishedVectors(t *testing.T) {
 	isValid := func(vector roundVector, parent *Header) bool {
 		committee := committees[parent.NextCommitteeHash]
 		return vector.Header.Extends(parent) && vector.Certificate.VerifyFinal(networkID, committee, vector.Header) == nil &&
-			len(vector.Results) == len(committee.Pairs) && ComputeRoot(committee.Pairs, vector.Results) == vector.Header.ResultsRoot
+			len(vector.Results) == len(committee.Pairs) &&
+			ComputeRoot(vector.Header.FormatVersion, committee, vector.decodeResults()) == vector.Header.ResultsRoot
 	}
 	require.NotEmpty(t, vectors.Rounds)
+	tip := Tip{Header: parents[0]}
 	for index, vector := range vectors.Rounds {
 		parent, committee := parents[index], committees[vector.Header.CommitteeHash]
 		require.True(t, isValid(vector, parent), vector.Name)
 		require.NoError(t, vector.Transcript.Verify(committee, parent, vector.Header), vector.Name)
-		header, results := vector.Transcript.Recompute(&vectors.Genesis, committee, parent)
+		header, results := vector.Transcript.Recompute(vector.Header.FormatVersion, &vectors.Genesis, committee, tip)
+		require.Equal(t, vector.decodeResults(), results, vector.Name)
 		require.Equal(t, vector.Hash, header.ComputeHash(), vector.Name)
-		require.Equal(t, vector.Results, results, vector.Name)
 		for pairIndex, path := range vector.Paths {
-			require.True(t, VerifyPath(header.ResultsRoot, committee.Pairs, pairIndex, results[pairIndex], path))
-			require.False(t, VerifyPath(header.ResultsRoot, committee.Pairs, pairIndex, Result{Price: 1}, path))
+			require.NoError(t, results[pairIndex].CheckForm(header.FormatVersion))
+			require.True(t, VerifyPath(header, committee, pairIndex, results[pairIndex], path))
+			require.False(t, VerifyPath(header, committee, pairIndex, Result{Price: 1}, path))
 		}
 		parents = append(parents, header)
+		tip = tip.Extend(header, committee.Pairs, func(pairIndex int) bool { return results[pairIndex].Price != 0 })
+	}
+	if tip.FormatVersion == Format2 {
+		base, restart := parents[len(parents)-2], vectors.RestartCertificate
+		require.NoError(t, restart.VerifyRestart(networkID, committees[base.CommitteeHash], base))
+		require.Error(t, restart.VerifyFinal(networkID, committees[base.CommitteeHash], base))
+		restart.Incarnation++
+		require.Error(t, restart.VerifyRestart(networkID, committees[base.CommitteeHash], base))
 	}
 	for _, vector := range vectors.InvalidRounds {
 		require.False(t, isValid(vector, parents[vector.Index]), vector.Name)
