@@ -39,7 +39,7 @@ func loadScenario(command *cobra.Command, path string, options *harness.Options)
 		return err
 	}
 	if options.Plan, err = scenario.Parse(text); err == nil {
-		err = check.ValidateExpectations(options.Plan)
+		err = errors.Join(check.ValidateExpectations(options.Plan), options.CheckOldProgram())
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -82,6 +82,7 @@ func newRunCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&options.OutputDirectory, "out", "",
 		"directory for the manifest, history, report, plot, and the nodes' homes and logs")
+	command.Flags().StringVar(&options.OldProgram, "old-oracle", "", "the oracle binary that the nodes run until the scenario's upgrade")
 	addProfileFlag(command, &options)
 	return requireFlags(command, "out")
 }

@@ -64,7 +64,12 @@ func TestShippedScenariosParse(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		require.NoError(t, loadScenario(newRunCommand(), path, new(harness.Options)))
+		options := new(harness.Options)
+		if strings.HasPrefix(filepath.Base(path), "upgrade-") {
+			require.ErrorContains(t, loadScenario(newRunCommand(), path, options), "needs the command run with --old-oracle")
+			options.OldProgram = os.Args[0]
+		}
+		require.NoError(t, loadScenario(newRunCommand(), path, options))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -39,6 +40,9 @@ type Spec struct {
 	// KeepsConfig leaves the config.toml of an existing home as it is.
 	KeepsConfig bool
 	MarketURL   string
+	// Format1Program, if set, is the oracle binary of a release with format 1. It creates the validators' homes, whose keys
+	// are then random, and the genesis committee gets its version. Every node must be local.
+	Format1Program string
 	// NewCommand returns the command that runs node, whose paths are set.
 	NewCommand func(node Node) []string
 	// Configure completes the configuration of a local node. It sets at least a validator's Feed.
@@ -64,6 +68,8 @@ type Network struct {
 	Manifest *Manifest
 	// Members are indexed by node ID, with weight 0 for a standby and the zero value for a gateway.
 	Members []chain.Member
+	// Keys are indexed by node ID, with nil for a gateway.
+	Keys []*chain.PrivateKey
 }
 
 // AssignPorts gives node ID i the PortsPerNode ports from ports[PortsPerNode*i] on.
@@ -120,8 +126,11 @@ func (s *Spec) buildNetwork(directory string) (*Network, error) {
 		MaxClockSkewMs: cmp.Or(s.MaxClockSkew.Milliseconds(), chain.DefaultMaxClockSkewMs)}
 	manifest := &Manifest{FormatVersion: manifestFormatVersion, GenesisFile: filepath.Join(directory, home.GenesisFileName),
 		GenesisTimeMs: genesis.GenesisTimeMs, PeriodMs: genesis.PeriodMs, MarketURL: s.MarketURL}
-	network := &Network{genesis, manifest, make([]chain.Member, len(s.Nodes))}
+	network := &Network{genesis, manifest, make([]chain.Member, len(s.Nodes)), make([]*chain.PrivateKey, len(s.Nodes))}
 	document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, Pairs: s.Pairs}
+	if s.Format1Program != "" {
+		document.ProtocolVersion = chain.Format1
+	}
 	roleCounts := map[home.Role]int{}
 	for id, node := range s.Nodes {
 		name := fmt.Sprintf("%s-%d", node.Role, roleCounts[node.Role])
@@ -133,8 +142,11 @@ func (s *Spec) buildNetwork(directory string) (*Network, error) {
 		if node.Role != home.RoleValidator {
 			continue
 		}
-		key := chain.NewPrivateKey(s.DeriveSeed(id))
-		network.Members[id] = key.NewMember(name, node.Weight)
+		key, err := s.createKey(id, filepath.Join(directory, name))
+		if err != nil {
+			return nil, err
+		}
+		network.Keys[id], network.Members[id] = key, key.NewMember(name, node.Weight)
 		if node.Weight > 0 {
 			document.Members = append(document.Members, network.Members[id])
 			genesis.Addresses = append(genesis.Addresses, chain.SignAddress(key, s.AddressSequence, node.formatAddress(node.PeerPort)))
@@ -145,6 +157,18 @@ func (s *Spec) buildNetwork(directory string) (*Network, error) {
 		return nil, err
 	}
 	return network, genesis.Validate()
+}
+
+func (s *Spec) createKey(id int, homeDirectory string) (*chain.PrivateKey, error) {
+	if s.Format1Program == "" {
+		return chain.NewPrivateKey(s.DeriveSeed(id)), nil
+	}
+	command := exec.Command(s.Format1Program, "init", "--home", homeDirectory, "--name", filepath.Base(homeDirectory),
+		"--address", s.Nodes[id].formatAddress(s.Nodes[id].PeerPort))
+	if output, err := command.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%s: %w: %s", command, err, output)
+	}
+	return home.ReadKey(filepath.Join(homeDirectory, home.KeyFileName))
 }
 
 func (s *Spec) newConfig(manifest *Manifest, id int) *home.Config {

@@ -121,18 +121,21 @@ func describeRounds(ctx context.Context, subscription *client.Subscription, line
 }
 
 func describeRound(snapshot *client.Snapshot) string {
-	header, pricedCount, shownPrice := &snapshot.Header, 0, "no_price"
+	header, firmCount, boundedCount, shownPrice := &snapshot.Header, 0, 0, "no_price"
 	for _, result := range snapshot.WireRound().Results {
 		if result.IsPriced() {
-			pricedCount++
+			firmCount++
+		}
+		if result.HasBounds() {
+			boundedCount++
 		}
 	}
 	shownIndex := max(0, snapshot.Committee.FindPair(shownPair))
 	if result := snapshot.WireRound().Results[shownIndex]; result.IsPriced() {
 		shownPrice = result.Price.String()
 	}
-	line := fmt.Sprintf("round %d verified: %s %s, %d/%d pairs priced, %d/%d members counted, age %s", header.Round,
-		snapshot.Committee.Pairs[shownIndex], shownPrice, pricedCount, len(snapshot.WireRound().Results),
+	line := fmt.Sprintf("round %d verified: %s %s, %d/%d pairs firm, %d bounded, %d/%d members counted, age %s", header.Round,
+		snapshot.Committee.Pairs[shownIndex], shownPrice, firmCount, len(snapshot.WireRound().Results), boundedCount,
 		header.Counted.Count(), len(snapshot.Committee.Members),
 		time.Since(time.UnixMilli(header.TimestampMs)).Round(time.Millisecond))
 	if header.IsHandover() {

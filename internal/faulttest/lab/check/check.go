@@ -75,6 +75,7 @@ func Check(h *history.History) (*Report, error) {
 	c.indexRounds()
 	c.checkAgreement()
 	c.checkChain()
+	c.checkAbsences()
 	c.checkReports()
 	c.checkSecrecy()
 	c.checkInclusion()
@@ -92,9 +93,12 @@ func Check(h *history.History) (*Report, error) {
 	c.measurePhases()
 	c.explainSlowestRounds()
 	c.measureUsage()
-	if err := c.measurePrices(); err != nil {
+	c.measurePrices()
+	c.measureStaleness()
+	if err := errors.Join(c.checkAccumulatedState(), c.auditLiquidations()); err != nil {
 		return nil, err
 	}
+	c.measureCoverage()
 	c.checkFaults()
 	c.checkCaseCounts()
 	slices.SortStableFunc(c.report.Violations, func(a, b history.Violation) int { return cmp.Compare(a.Round, b.Round) })
@@ -187,9 +191,13 @@ func (c *checker) validateHistory() (err error) {
 	for _, e := range c.Audits {
 		require("an audit of round", int(e.Header.Round), 1, roundLimit)
 		require("an audit with a price count of", len(e.Prices), pairCount, pairCount+1)
+		require("an audit with a bounds count of", len(e.Bounds), pairCount, pairCount+1)
 		if e.Commits != nil {
 			require("an audit with a commit count of", len(e.Commits), c.plan.Network.Validators, c.plan.Network.Validators+1)
 		}
+	}
+	for _, e := range c.Absences {
+		require("an absence of round", int(e.Round), 1, roundLimit)
 	}
 	for _, e := range c.Evidence {
 		require("evidence from node", e.Node, 0, nodeCount)

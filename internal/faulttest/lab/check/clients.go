@@ -23,8 +23,12 @@ func (c *checker) checkStreams() {
 			continue
 		}
 		key := client{receipt.Node, receipt.Subscriber}
-		last := lastRounds[key]
-		c.expect(receipt.Round == last+receipt.SkippedCount+1, order, receipt.Round,
+		last, previous := lastRounds[key], receipt.Round-receipt.SkippedCount-1
+		// A stream omits the base of a restart if it lacks its own certificate.
+		for limit := receipt.Round; last < previous && previous < limit && c.isRestartBase(c.rounds[previous]); {
+			limit, previous = previous, c.rounds[previous].link.Header.PreviousRound
+		}
+		c.expect(previous == last, order, receipt.Round,
 			"the stream of node %d, subscriber %d, delivered the round after round %d, and its header names round %d",
 			receipt.Node, receipt.Subscriber, last, receipt.Round-receipt.SkippedCount-1)
 		lastRounds[key] = receipt.Round

@@ -33,6 +33,12 @@ func (c *checker) measureRounds() {
 		if r.audit != nil && slices.Contains(r.audit.Prices, chain.NoPrice) {
 			c.report.NoPriceRounds++
 		}
+		if r.audit != nil && r.audit.Header.FormatVersion == chain.Format1 {
+			c.report.Format1Rounds++
+		}
+		if r.link != nil && r.link.Header.FollowsRestart() {
+			c.report.Restarts++
+		}
 		c.report.Rounds = append(c.report.Rounds, row)
 	}
 	c.report.PriceAgeMs = summarize(ages)

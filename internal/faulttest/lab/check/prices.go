@@ -1,46 +1,27 @@
 package check
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/examples/liquidator/engine"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
-	"github.com/pico-markets/oracle/internal/market"
 )
 
 const (
-	liquidationToleranceBps = 50
+	// toleranceBps is the error above which a price, a bound or a liquidation is wrong.
+	toleranceBps = 50
 	// quoteLead bounds how long before sampling a member last polls its vendors.
 	quoteLead = 500 * time.Millisecond
 	// A pair that usually changes every second must have no price after frozenFraction of a period.
 	frozenFraction = 0.8
 )
 
-func convertPrices(prices []chain.Price) []chain.Decimal {
-	values := make([]chain.Decimal, len(prices))
-	for index, price := range prices {
-		values[index] = price.Value()
-	}
-	return values
-}
-
 // measurePrices compares the published prices with the true ones.
-func (c *checker) measurePrices() error {
+func (c *checker) measurePrices() {
 	pairs := c.market.Pairs()
-	var book *engine.Book
-	if load := c.plan.Load; load.Accounts > 0 {
-		var err error
-		if book,
-			err = engine.GenerateBook(engine.BookConfig{Seed: uint64(c.plan.Seed), AccountCount: load.Accounts, PairZipf: load.PairZipf,
-			Pairs: pairs, OpeningPrices: convertPrices(c.market.TruePrices(c.genesisTime))}); err != nil {
-			return err
-		}
-	}
-	var errorsBps []float64
+	var errorsBps, missesBps []float64
 	var resultCount, avoidableCount int
 	for _, r := range c.listPlannedRounds() {
 		if r.audit == nil {
@@ -60,63 +41,24 @@ func (c *checker) measurePrices() error {
 				errorBps = min(errorBps, 1e4*math.Abs(price.Float64()/truth[pair].Float64()-1))
 			}
 			errorsBps, row.MaxPriceErrorBps = append(errorsBps, errorBps), max(row.MaxPriceErrorBps, errorBps)
+			if errorBps > toleranceBps {
+				row.WrongPrices++
+			}
 		}
 		resultCount += len(pairs)
 		avoidableCount += c.countAvoidable(r)
 		c.report.FrozenPricesPublished += c.countFrozen(r)
-		if err := c.auditLiquidations(book, r, truths); err != nil {
-			return err
-		}
+		missesBps = append(missesBps, measureBounds(r, row, truths)...)
 	}
 	if resultCount > 0 {
 		c.report.NoPriceFraction = float64(resultCount-len(errorsBps)) / float64(resultCount)
 		c.report.AvoidableNoPriceFraction = float64(avoidableCount) / float64(resultCount)
 	}
-	c.report.PriceErrorBps = summarize(errorsBps)
+	c.report.PriceErrorBps, c.report.BoundsMissBps = summarize(errorsBps), summarize(missesBps)
 	c.measureQuoteLead()
 	if planned := len(c.plan.Committees) - 1; c.report.Handovers < planned {
 		c.addWarning("%d of %d rotations reached their handover", c.report.Handovers, planned)
 	}
-	return nil
-}
-
-// auditLiquidations does nothing without a book, or for a round that was stale when it was served.
-func (c *checker) auditLiquidations(book *engine.Book, r *round, truths [][]chain.Price) error {
-	if book == nil {
-		return nil
-	}
-	staleness := chain.Genesis{PeriodMs: c.period.Milliseconds(), MaxClockSkewMs: chain.DefaultMaxClockSkewMs}
-	input := engine.Round{Number: r.number, Pairs: c.market.Pairs(), Prices: convertPrices(r.audit.Prices),
-		IsStale: staleness.IsStale(r.audit.Header.TimestampMs, c.genesisTime.Add(min(r.firstServed, c.end)).UnixMilli())}
-	result, err := book.Remargin(input)
-	if errors.Is(err, engine.ErrStaleRound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-
-	var trueValues [][]chain.Decimal
-	for _, truth := range truths {
-		trueValues = append(trueValues, convertPrices(truth))
-	}
-	wrongfulCount, missedCount := book.Audit(input, result, liquidationToleranceBps, trueValues...)
-	c.report.WrongfulLiquidations += wrongfulCount
-	c.report.MissedLiquidations += missedCount
-	if offsetBps := c.getVenueOffsetBps(r); offsetBps > 0 {
-		wrongfulCount, _ = book.Audit(input, result, liquidationToleranceBps+offsetBps, trueValues...)
-	}
-	c.report.WrongfulAtEveryVenue += wrongfulCount
-	return nil
-}
-
-// getVenueOffsetBps returns how far the active dispersions move a venue from the true price.
-func (c *checker) getVenueOffsetBps(r *round) (offsetBps float64) {
-	for _, o := range c.plan.FilterOccurrences(market.KindVendorDispersion) {
-		if o.IsActive(r.sampled) {
-			offsetBps += o.SpreadBps / 2
-		}
-	}
-	return offsetBps
 }
 
 // measureQuoteLead reads the age of the published prices from the market's probe. A move that

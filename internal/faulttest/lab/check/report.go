@@ -43,6 +43,11 @@ type Report struct {
 	Cases         map[string]int      `json:"cases"`
 	NotShown      []string            `json:"not_shown"`
 
+	Coverage
+	StalenessMs   Staleness    `json:"staleness_ms"`
+	BoundsMissBps Distribution `json:"bounds_miss_bps"`
+	RemarginMs    Distribution `json:"remargin_ms"`
+
 	RoundsPublished          int          `json:"rounds_published"`
 	RoundsSkipped            int          `json:"rounds_skipped"`
 	RoundsDue                int          `json:"rounds_due"`
@@ -50,6 +55,8 @@ type Report struct {
 	NoPriceRounds            int          `json:"no_price_rounds"`
 	DeadlineMisses           int          `json:"deadline_misses"`
 	Handovers                int          `json:"handovers"`
+	Restarts                 int          `json:"restarts"`
+	Format1Rounds            int          `json:"format_1_rounds"`
 	NoPriceFraction          float64      `json:"no_price_fraction"`
 	AvoidableNoPriceFraction float64      `json:"avoidable_no_price_fraction"`
 	FrozenPricesPublished    int          `json:"frozen_prices_published"`
@@ -58,9 +65,7 @@ type Report struct {
 	MoveToRoundMs            Distribution `json:"move_to_round_ms"`
 	PriceErrorBps            Distribution `json:"price_error_bps"`
 	SamplingSpreadMs         Distribution `json:"sampling_spread_ms"`
-	WrongfulLiquidations     int          `json:"wrongful_liquidations"`
 	WrongfulAtEveryVenue     int          `json:"wrongful_at_every_venue"`
-	MissedLiquidations       int          `json:"missed_liquidations"`
 	RecoveryMs               float64      `json:"recovery_ms"`
 	Reads                    int          `json:"reads"`
 	ReadErrors               int          `json:"read_errors"`
@@ -92,6 +97,7 @@ type FaultRow struct {
 	EffectCount uint64 `json:"effect_count"`
 	// Spans holds the start and end of each occurrence, in periods since the genesis time.
 	Spans [][2]float64 `json:"spans"`
+	Coverage
 }
 
 // RoundRow describes one round.
@@ -103,6 +109,12 @@ type RoundRow struct {
 	CountedHonestWeightFraction float64      `json:"counted_honest_weight_fraction"`
 	NoPriceCount                int          `json:"no_price_count"`
 	MaxPriceErrorBps            float64      `json:"max_price_error_bps"`
+	BoundedCount                int          `json:"bounded_count"`
+	WrongPrices                 int          `json:"wrong_prices"`
+	WrongBounds                 int          `json:"wrong_bounds"`
+	Liquidations                int          `json:"liquidations"`
+	WrongfulLiquidations        int          `json:"wrongful_liquidations"`
+	MissedLiquidations          int          `json:"missed_liquidations"`
 }
 
 func newReport(plan *scenario.Plan) *Report {
@@ -116,16 +128,21 @@ func newReport(plan *scenario.Plan) *Report {
 	}
 	period, end := float64(plan.Network.Period.Duration), plan.GetEnd()
 	for _, o := range plan.Occurrences {
-		row, spanEnd := &report.Faults[o.FaultIndex], min(o.End, end)
-		if o.End == scenario.Forever && (o.Kind == scenario.PriceJump || o.Kind == scenario.Rotate) {
-			spanEnd = o.Start
-		}
+		row, spanEnd := &report.Faults[o.FaultIndex], min(getWindowEnd(o), end)
 		row.Kind, row.Spans = o.Kind, append(row.Spans, [2]float64{float64(o.Start) / period, float64(spanEnd) / period})
 		for _, behavior := range o.Behaviors {
 			report.BehaviorFirings[behavior] = 0
 		}
 	}
 	return report
+}
+
+// getWindowEnd returns the end of o, or its start if it is an instant event.
+func getWindowEnd(o *scenario.Occurrence) time.Duration {
+	if o.End == scenario.Forever && (o.Kind == scenario.PriceJump || o.Kind == scenario.Rotate) {
+		return o.Start
+	}
+	return o.End
 }
 
 func toMs(duration time.Duration) float64 { return float64(duration) / float64(time.Millisecond) }
@@ -166,7 +183,7 @@ func (r *Report) checkExpectations(s *scenario.Scenario) error {
 				!slices.Contains([]string{"counted_weight_by_region", "phase_ms", "freeze_counts", "round_trip_ms"}, parent)) {
 				return fmt.Errorf("%s.%q is not a numeric field of report.json", section.name, path)
 			}
-			if count := gjson.GetBytes(data, parent+".count"); count.Exists() && count.Int() == 0 {
+			if count := gjson.GetBytes(data, path[:strings.LastIndexByte(path, '.')+1]+"count"); count.Exists() && count.Int() == 0 {
 				r.Failures = append(r.Failures, fmt.Sprintf("%s has no samples, so its bound checks nothing", path))
 			}
 			if section.sign*field.Float() > section.sign*bound {
@@ -206,12 +223,21 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 	printRow("prices", "error p99 %.1f bps, max %.1f bps; no_price %.2f%%, avoidable %.2f%%", r.PriceErrorBps.P99, r.PriceErrorBps.Max,
 		100*r.NoPriceFraction, 100*r.AvoidableNoPriceFraction)
+	printRow("results", "%s", r.describe())
+	for index, fault := range r.Faults[:min(len(r.Faults), summaryLineLimit)] {
+		printRow(fmt.Sprintf("  fault[%d]", index), "%s: %s", fault.Kind, fault.describe())
+	}
+	printRow("staleness", "firm p50 %.0f ms, p99 %.0f ms; bounds p50 %.0f ms, p99 %.0f ms", r.StalenessMs.Firm.P50, r.StalenessMs.Firm.P99,
+		r.StalenessMs.Bounds.P50, r.StalenessMs.Bounds.P99)
 	printRow("honest members", "counted weight p50 %.1f%%, min %.1f%%; sampling spread max %.0f ms",
 		100*r.CountedHonestWeightFraction.P50, 100*r.CountedHonestWeightFraction.Min, r.SamplingSpreadMs.Max)
 	printRow("per validator", "per round p50 %.1f ms CPU, %.0f ms waiting for a core, %.0f kB sent; peak RSS max %.0f MB",
 		r.CPUMsPerRound.P50, r.CPUWaitMsPerRound.P50, r.SentBytesPerRound.P50/1000, r.PeakRSSMB.Max)
-	printRow("clients", "%d reads, %d errors, p99 %.1f ms; %d wrongful and %d missed liquidations", r.Reads, r.ReadErrors,
-		r.ReadLatencyMs.P99, r.WrongfulLiquidations, r.MissedLiquidations)
+	printRow("clients", "%d reads, %d errors, p99 %.1f ms", r.Reads, r.ReadErrors, r.ReadLatencyMs.P99)
+	if r.RemarginMs.Count > 0 {
+		printRow("liquidations", "%d, of which %d wrongful; %d missed; %d rounds re-margined in at most %.0f ms", r.Liquidations,
+			r.WrongfulLiquidations, r.MissedLiquidations, r.RemarginMs.Count, r.RemarginMs.Max)
+	}
 	var firings, violations []string
 	for _, behavior := range slices.Sorted(maps.Keys(r.BehaviorFirings)) {
 		firings = append(firings, fmt.Sprintf("%s %d", behavior, r.BehaviorFirings[behavior]))

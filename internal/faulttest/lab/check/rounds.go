@@ -6,12 +6,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 )
 
 // maxRoundsAhead bounds how far skewed clocks can take the chain beyond the plan's last round.
 const maxRoundsAhead = 1_000_000
+
+const toleratedClockSkew = chain.DefaultMaxClockSkewMs * time.Millisecond
 
 // round gathers what is known about one round number.
 type round struct {
@@ -20,6 +23,10 @@ type round struct {
 	committee *scenario.Committee
 	// audit is nil unless the round was fetched after the run.
 	audit *history.Audit
+	// results are those of audit.
+	results []chain.Result
+	// link is audit, or else the round as the uncertified base of a restart.
+	link *history.Audit
 	// receipts holds the first verified receipt of each node's observer.
 	receipts map[int]*history.Receipt
 	// firstServed is when any client first had the round, or Forever.
@@ -27,12 +34,13 @@ type round struct {
 	// reports are those of the members that were never Byzantine in the round.
 	reports map[int]*history.Report
 	// sampled is the median instant of those reports, or the scheduled time.
-	sampled  time.Duration
-	deadline time.Duration
+	sampled      time.Duration
+	firstSampled time.Duration
+	deadline     time.Duration
 	// start is the earliest time at which an honest member can sample.
 	start time.Duration
 	// isConnected means that an honest quorum was connected until the round was served or due.
-	// isDue also requires the clocks of such a quorum to differ by at most one period.
+	// isDue also requires the clocks of such a quorum to be within the tolerated skew, or within one period of each other.
 	isConnected, isDue bool
 	// isHealthy marks, by node, the members and gateways that were free of faults and connected to that quorum.
 	isHealthy []bool
@@ -41,6 +49,14 @@ type round struct {
 }
 
 func (r *round) isPublished() bool { return r.audit != nil || r.firstServed != scenario.Forever }
+
+// addAudit prefers a certified round to an uncertified one, and an audit with reveals to one without.
+func (r *round) addAudit(audit *history.Audit) {
+	if !audit.IsUncertified && (r.audit == nil || r.audit.Commits == nil) {
+		r.audit, r.results = audit, audit.ListResults()
+	}
+	r.link = cmp.Or(r.audit, audit)
+}
 
 func (c *checker) getRound(number uint64) *round {
 	for next := len(c.rounds); next <= int(number); next++ {
@@ -55,9 +71,7 @@ func (c *checker) listPlannedRounds() []*round { return c.rounds[1 : c.plan.Roun
 func (c *checker) indexRounds() {
 	c.getRound(uint64(c.plan.Rounds))
 	for _, audit := range c.Audits {
-		if r := c.getRound(audit.Header.Round); r.audit == nil || r.audit.Commits == nil {
-			r.audit = audit
-		}
+		c.getRound(audit.Header.Round).addAudit(audit)
 	}
 	for _, receipt := range c.Receipts {
 		if receipt.Error != "" {
@@ -87,9 +101,9 @@ func (c *checker) indexRounds() {
 		r.committee = committee
 		if r.audit != nil {
 			c.published = append(c.published, r)
-			if next := c.committees[r.audit.Header.NextCommitteeHash]; next != nil {
-				committee = next
-			}
+		}
+		if r.link != nil {
+			committee = cmp.Or(c.committees[r.link.Header.NextCommitteeHash], committee)
 		}
 		c.classifyRound(r, skews, reports[r.number])
 	}
@@ -102,7 +116,6 @@ func (c *checker) classifyRound(r *round, skews []*scenario.Occurrence, reports 
 		slowest = slices.MinFunc(ranges, func(a, b interval) int { return cmp.Compare(a.start, b.start) }).start
 		fastest = slices.MaxFunc(ranges, func(a, b interval) int { return cmp.Compare(a.end, b.end) }).end
 	}
-	r.deadline = r.scheduled + c.period - slowest
 	r.start = min(r.scheduled, r.scheduled-fastest, r.firstServed-1)
 	r.conditions = c.timeline.collectConditions(interval{r.start - c.period, min(r.firstServed, c.end)})
 	r.reports, r.sampled = map[int]*history.Report{}, r.scheduled
@@ -113,18 +126,37 @@ func (c *checker) classifyRound(r *round, skews []*scenario.Occurrence, reports 
 		}
 	}
 	if slices.Sort(instants); len(instants) > 0 {
-		r.sampled = instants[(len(instants)-1)/2]
+		r.firstSampled, r.sampled = instants[0], instants[(len(instants)-1)/2]
 	}
+	c.setDeadline(r, clocks, slowest, fastest)
+}
 
+// setDeadline decides whether r is due, and by when. slowest and fastest are the extremes of the honest members' clocks.
+func (c *checker) setDeadline(r *round, clocks map[int]interval, slowest, fastest time.Duration) {
+	r.deadline = r.scheduled + c.period - slowest
 	r.isHealthy, r.isConnected = c.findHealthyNodes(r, min(r.firstServed, r.deadline))
-	// The members whose clocks are more than a period from the others' count as faulty.
-	areClocksClose := fastest-slowest <= c.period || slices.ContainsFunc(r.committee.Members, func(pivot int) bool {
-		window := interval{clocks[pivot].start, clocks[pivot].start + c.period}
-		return isQuorum(sumWeights(r.committee, func(node int) bool {
+	hasQuorumWithin := func(window interval) bool {
+		return window.covers(interval{slowest, fastest}) || isQuorum(sumWeights(r.committee, func(node int) bool {
 			return r.isHealthy[node] && window.covers(clocks[node])
 		}), r.committee.TotalWeight)
+	}
+	areClocksClose := slices.ContainsFunc(r.committee.Members, func(pivot int) bool {
+		return hasQuorumWithin(interval{clocks[pivot].start, clocks[pivot].start + c.period})
 	})
-	r.isDue = r.isConnected && areClocksClose && r.deadline <= c.end
+	isSkewTolerated := hasQuorumWithin(interval{-toleratedClockSkew, toleratedClockSkew})
+	if isSkewTolerated && len(clocks) > 0 {
+		origin := r.scheduled
+		if c.period < max(fastest, -slowest, fastest-slowest) {
+			// The time counts from the common sampling instant, which a stalled network must not postpone.
+			origin = min(max(r.sampled, r.scheduled), r.scheduled-min(0, slowest))
+		}
+		// A quorum whose clocks are within a period keeps its deadline of one period, if that is the earlier one.
+		if deadline := origin + max(c.period, scenario.MinSkewedDeadline); !areClocksClose || deadline < r.deadline {
+			r.deadline = deadline
+			r.isHealthy, r.isConnected = c.findHealthyNodes(r, min(r.firstServed, r.deadline))
+		}
+	}
+	r.isDue = r.isConnected && (areClocksClose || isSkewTolerated) && r.deadline <= c.end
 }
 
 // findHealthyNodes marks the members and gateways that were free of faults and connected to an honest
@@ -192,7 +224,7 @@ func (c *checker) indexByHeight() map[uint64]*round {
 func (c *checker) getCommitteeAt(at time.Duration) *scenario.Committee {
 	committee := c.plan.Committees[0]
 	for _, r := range c.published {
-		if r.audit.Header.IsHandover() && r.firstServed <= at {
+		if r.firstServed <= at {
 			if next := c.committees[r.audit.Header.NextCommitteeHash]; next != nil {
 				committee = next
 			}

@@ -59,54 +59,8 @@ func (c *checker) checkAgreement() {
 	}
 }
 
-// checkChain checks that the served rounds survived the run, and form one chain under the planned committees.
-func (c *checker) checkChain() {
-	var previous *round
-	for _, r := range c.rounds[1:] {
-		if r.firstServed < c.end && c.isComplete {
-			c.expect(r.audit != nil, durability, r.number, "the round was served at %s, and no node has it after the run", r.firstServed)
-		}
-		if r.audit != nil {
-			c.checkLink(previous, r)
-		}
-		if r.isPublished() {
-			previous = r
-		}
-	}
-	if count := len(slices.DeleteFunc(slices.Clone(c.published), func(r *round) bool { return r.audit.Commits != nil })); count > 0 {
-		c.addFailure("no node served the reveals of %d rounds, so validity and eligibility are unchecked for them", count)
-	}
-}
-
-func (c *checker) checkLink(previous, r *round) {
-	header, parent := &r.audit.Header, &chain.Header{NextCommitteeHash: c.Runs[0].CommitteeHashes[0]}
-	if previous != nil {
-		if previous.audit == nil {
-			return
-		}
-		parent = &previous.audit.Header
-	}
-	if header.PreviousRound != parent.Round && !c.isComplete {
-		return
-	}
-	epochRounds := uint64(c.plan.Network.EpochRounds)
-	switch isHandover := header.IsHandover(); {
-	case header.PreviousRound != parent.Round || header.Height != parent.Height+2 ||
-		previous != nil && header.PreviousHash != parent.Hash():
-		c.addViolation(order, r.number, "the header at height %d names previous round %d, and does not extend round %d at height %d",
-			header.Height, header.PreviousRound, parent.Round, parent.Height)
-	case header.TimestampMs <= parent.TimestampMs:
-		c.addViolation(order, r.number, "timestamp_ms %d does not exceed the previous one, %d", header.TimestampMs, parent.TimestampMs)
-	case header.CommitteeHash != parent.NextCommitteeHash || c.committees[header.NextCommitteeHash] == nil:
-		c.addViolation(eligibility, r.number, "committee %s or its successor %s was not approved for the round", header.CommitteeHash,
-			header.NextCommitteeHash)
-	case isHandover && header.Round/epochRounds == parent.Round/epochRounds:
-		c.addViolation(eligibility, r.number, "the committee changes inside an epoch")
-	}
-}
-
 // checkReports ties each sealed commit of an honest member to a report that the member sampled.
-// The audit has shown that the counted reveals open those commits.
+// The audit has shown that the counted reveals open those commits. The old release of an upgrade traces no report.
 func (c *checker) checkReports() {
 	type key struct {
 		node   int
@@ -120,7 +74,7 @@ func (c *checker) checkReports() {
 	for _, r := range c.published {
 		for index, commit := range r.audit.Commits {
 			node := r.committee.Members[index]
-			if commit != "" && c.isRecorded[node] && r.conditions[node]&byzantine == 0 {
+			if commit != "" && c.isRecorded[node] && r.conditions[node]&byzantine == 0 && r.audit.Header.FormatVersion != chain.Format1 {
 				c.expect(isLogged[key{node, r.audit.Header.Height - 1, commit}], eligibility, r.number,
 					"the seal holds commit %s, which honest node %d never made", commit, node)
 			}
@@ -209,12 +163,14 @@ func sumWeights(committee *scenario.Committee, isIncluded func(node int) bool) (
 }
 
 // checkInclusion requires an honest entry in the block if it reached a third of the weight, all
-// honest, before those members froze their sets. It also requires a price for every pair that a
+// honest, before those members froze their sets. It also requires an estimate for every pair that a
 // quorum of healthy members reported.
 func (c *checker) checkInclusion() {
-	freezes := map[uint64]map[int]chain.Bitmap{}
+	rounds, freezes := c.indexByHeight(), map[uint64]map[int]chain.Bitmap{}
 	for _, step := range c.Steps {
-		if step.Kind != string(replica.EventFreeze) {
+		// A restart abandons the earlier attempt at its height.
+		if r := rounds[step.Height]; step.Kind != string(replica.EventFreeze) || r == nil ||
+			r.audit.Header.FollowsRestart() && step.At < r.firstSampled {
 			continue
 		}
 		if freezes[step.Height] == nil {
@@ -224,10 +180,10 @@ func (c *checker) checkInclusion() {
 			freezes[step.Height][step.Node] = step.Received
 		}
 	}
-	for height, r := range c.indexByHeight() {
+	for height, r := range rounds {
 		c.checkEntriesIncluded(r, height, freezes[height])
 	}
-	c.checkPairsPriced()
+	c.checkPairsEstimated()
 }
 
 // checkEntriesIncluded takes, by node, the entries that had arrived at its freeze.
@@ -255,13 +211,13 @@ func (c *checker) checkEntriesIncluded(r *round, height uint64, freezes map[int]
 	}
 }
 
-func (c *checker) checkPairsPriced() {
+func (c *checker) checkPairsEstimated() {
 	for _, r := range c.published {
-		for pair, price := range r.audit.Prices {
-			if price == chain.NoPrice && r.isDue && isQuorum(sumWeights(r.committee, func(node int) bool {
+		for pair, result := range r.results {
+			if !result.HasQuorum() && r.isDue && isQuorum(sumWeights(r.committee, func(node int) bool {
 				return r.isHealthy[node] && r.reports[node] != nil && !chain.Bitmap(r.reports[node].Abstentions).Has(pair)
 			}), r.committee.TotalWeight) {
-				c.addViolation(inclusion, r.number, "pair %d has no price, although a healthy honest quorum reported one", pair)
+				c.addViolation(inclusion, r.number, "pair %d has no estimate, although a healthy honest quorum reported one", pair)
 			}
 		}
 	}

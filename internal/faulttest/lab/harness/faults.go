@@ -30,7 +30,7 @@ const (
 
 // scheduleFaults applies the faults that act on processes. The children and the market apply the others.
 func (h *harness) scheduleFaults() {
-	occurrences := h.Plan.FilterOccurrences(scenario.Crash, scenario.Pause, scenario.Rotate)
+	occurrences := h.Plan.FilterOccurrences(scenario.Crash, scenario.Pause, scenario.Rotate, scenario.Upgrade)
 	if slices.ContainsFunc(occurrences, func(o *scenario.Occurrence) bool { return o.After != "" }) {
 		h.scheduler.Go(h.followTriggers)
 	}
@@ -38,7 +38,7 @@ func (h *harness) scheduleFaults() {
 		for _, id := range h.localIDs {
 			if o.Kind == scenario.Rotate && h.Plan.Committees[o.CommitteeIndex-1].Weights[id] > 0 {
 				h.scheduler.GoAt(o.Start, func(ctx context.Context) error { return h.rotateMember(ctx, o, h.nodes[id]) })
-			} else if o.After == "" && o.Selects(id) {
+			} else if o.After == "" && o.Selects(id) || o.Kind == scenario.Upgrade {
 				h.addProcessFault(o, h.nodes[id], o.Start)
 			}
 		}
@@ -90,10 +90,12 @@ func (h *harness) followTriggers(ctx context.Context) error {
 	}
 }
 
-// addProcessFault pauses or kills n at start, and undoes that after the fault's duration.
+// addProcessFault pauses or stops n at start, and undoes that after the fault's duration.
 func (h *harness) addProcessFault(o *scenario.Occurrence, n *node, start time.Duration) {
 	apply, undo := n.Pause, n.Resume
-	if o.Kind != scenario.Pause {
+	if o.Kind == scenario.Upgrade {
+		apply, undo = n.stopForUpgrade, n.Start
+	} else if o.Kind != scenario.Pause {
 		undo, apply = n.Start, func() error {
 			return n.stop(syscall.SIGKILL, history.Process{State: history.Killed, LosesDisk: o.LosesDisk()}, func() error {
 				return h.damageDisk(o, n)

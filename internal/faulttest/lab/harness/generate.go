@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
-	"strconv"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -25,6 +23,8 @@ const (
 	baseStartupTime = 4 * time.Second
 	// startupTimePerLink is twice the CPU time that one node spends on another's keys and handshake.
 	startupTimePerLink = 7 * time.Millisecond
+	// initTime covers one run of the old release's init command.
+	initTime = 50 * time.Millisecond
 	// maxFirstPeriod shortens the idle wait for round 1 under a long period.
 	maxFirstPeriod = 5 * time.Second
 	seedCount      = 8
@@ -51,6 +51,9 @@ func (h *harness) prepareDirectories() error {
 func (h *harness) chooseGenesisTime() time.Time {
 	nodeCount := time.Duration(h.Plan.NodeCount())
 	startupTime := baseStartupTime + nodeCount*nodeCount*startupTimePerLink/time.Duration(runtime.GOMAXPROCS(0))
+	if h.OldProgram != "" {
+		startupTime += nodeCount * initTime
+	}
 	headStart := max(0, h.Plan.Network.Period.Duration-maxFirstPeriod)
 	if len(h.Plan.Occurrences) > 0 {
 		headStart = min(headStart, max(0, h.Plan.Occurrences[0].Start))
@@ -101,12 +104,9 @@ func (h *harness) newSpec(ports []int, marketURL string) *devnet.Spec {
 		spec.Nodes = append(spec.Nodes, nodeSpec)
 	}
 	devnet.AssignPorts(spec.Nodes, ports)
-	spec.NewCommand = func(n devnet.Node) []string {
-		command := []string{h.Executable, "child", "--home", n.HomeDirectory, "--id", strconv.Itoa(n.ID)}
-		if slices.Contains(h.ProfiledNodes, n.ID) {
-			command = append(command, "--cpu-profile", filepath.Join(h.OutputDirectory, n.Name+".pprof"))
-		}
-		return command
+	spec.NewCommand = h.newChildCommand
+	if h.OldProgram != "" {
+		spec.Format1Program, spec.NewCommand = h.OldProgram, h.newOldCommand
 	}
 	spec.Configure = func(id int, config *home.Config) {
 		own := spec.Nodes[id]
@@ -149,7 +149,7 @@ func formatSeedFileName(id int) string { return fmt.Sprintf("member-%d.json", id
 
 func (h *harness) writeSeeds(spec *devnet.Spec) error {
 	for _, id := range h.listSeeds() {
-		record, err := membership.SignRecord(chain.NewPrivateKey(spec.DeriveSeed(id)), h.network.Members[id].Name,
+		record, err := membership.SignRecord(h.network.Keys[id], h.network.Members[id].Name,
 			devnet.JoinAddress(spec.Nodes[id].Host, spec.Nodes[id].PeerPort))
 		if err != nil {
 			return err

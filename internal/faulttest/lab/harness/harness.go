@@ -16,6 +16,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/faulttest/inject"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/check"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/record"
@@ -37,6 +38,8 @@ type Options struct {
 	Plan *scenario.Plan
 	// Executable is the oracle-lab binary that the children run.
 	Executable string
+	// OldProgram is the oracle binary that creates the homes and runs the nodes until the plan's upgrade.
+	OldProgram string
 	// DataDirectory gets the homes, logs and traces. OutputDirectory gets manifest.json and the history.
 	DataDirectory, OutputDirectory string
 	// Hosts is empty for a run on this machine alone. Otherwise node i runs on Hosts[i % len(Hosts)],
@@ -172,8 +175,19 @@ func (h *harness) runSchedule(parent context.Context) error {
 	if h.nodes[h.Plan.GetLoadNode()] != nil {
 		h.scheduler.Go(func(ctx context.Context) error { return h.recorder.RunLoad(ctx, h.Executable) })
 	}
+	if h.nodes[h.Plan.GetLoadNode()] != nil && h.Plan.Load.Accounts > 0 {
+		h.scheduler.Go(h.runEngine)
+	}
 	h.scheduleFaults()
 	return errors.Join(h.scheduler.Wait(), parent.Err())
+}
+
+func (h *harness) runEngine(ctx context.Context) error {
+	book, err := check.GenerateBook(h.Plan, h.market, h.GenesisTime)
+	if err != nil {
+		return err
+	}
+	return h.recorder.RunEngine(ctx, book)
 }
 
 func (h *harness) writeManifest() error {
@@ -199,6 +213,7 @@ func (h *harness) auditRun(ctx context.Context) error {
 			return err
 		}
 		rounds = h.recorder.AuditRounds(ctx, h.selectOwnRounds(h.recorder.ListServedRounds()), nodes)
+		h.recorder.AuditGaps(ctx, nodes)
 	}
 	for deadline := time.Now().Add(restartTimeout); len(rounds) > 0 && time.Now().Before(deadline); {
 		for _, id := range h.localIDs {

@@ -3,6 +3,8 @@
 package history
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"time"
 
@@ -10,7 +12,7 @@ import (
 )
 
 // FormatVersion is the version of the event format.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // Event is one line. Exactly one field is set.
 type Event struct {
@@ -25,6 +27,8 @@ type Event struct {
 	Read     *Read     `json:"read,omitempty"`
 	Audit    *Audit    `json:"audit,omitempty"`
 	Evidence *Evidence `json:"evidence,omitempty"`
+	Absence  *Absence  `json:"absence,omitempty"`
+	Remargin *Remargin `json:"remargin,omitempty"`
 }
 
 // Stamp places an event at a node and on the harness clock, counted from the genesis time.
@@ -190,13 +194,75 @@ type Violation struct {
 // Audit is a round as a client fetched it after the run. It stands in for the reveals, which are
 // too large to keep, with the outcome of recomputing the round from them.
 type Audit struct {
-	Node   int           `json:"node"`
-	Header chain.Header  `json:"header"`
-	Prices []chain.Price `json:"prices"`
+	Node   int            `json:"node"`
+	Header chain.Header   `json:"header"`
+	Prices []chain.Price  `json:"prices"`
+	Bounds []chain.Bounds `json:"bounds"`
+	// Unpriced holds, by pair, the other fields of the results without a firm price.
+	Unpriced map[int]UnpricedResult `json:"unpriced,omitempty"`
+	// IsUncertified marks the base of a restart that a node streamed without a certificate of its own.
+	IsUncertified bool `json:"is_uncertified,omitempty"`
 	// Commits holds the seal's commits by member index, and "" for a member without one. It is nil
 	// if no node served the reveals.
 	Commits    []Digest    `json:"commits"`
 	Violations []Violation `json:"violations,omitempty"`
+}
+
+// UnpricedResult is what a result without a firm price has besides its bounds.
+type UnpricedResult struct {
+	Estimate        chain.Price  `json:"estimate,omitzero"`
+	Reason          chain.Reason `json:"reason,omitzero"`
+	LastPricedRound uint64       `json:"last_priced_round,omitzero"`
+}
+
+// NewAudit returns the record of round, as node served it, without the outcome of any check.
+func NewAudit(node int, round *chain.Round) *Audit {
+	audit := &Audit{Node: node, Header: round.Header, Unpriced: map[int]UnpricedResult{}, IsUncertified: !round.IsCertified()}
+	for pair, result := range round.Results {
+		audit.Prices, audit.Bounds = append(audit.Prices, result.Price), append(audit.Bounds, result.Bounds)
+		if !result.IsPriced() {
+			audit.Unpriced[pair] = UnpricedResult{result.Estimate, result.Reason, result.LastPricedRound}
+		}
+	}
+	return audit
+}
+
+// ListResults returns the results without Low, High and CountedWeight. a must have as many Bounds as Prices.
+func (a *Audit) ListResults() []chain.Result {
+	results := make([]chain.Result, len(a.Prices))
+	for pair, price := range a.Prices {
+		unpriced := a.Unpriced[pair]
+		results[pair] = chain.Result{Price: price, Bounds: a.Bounds[pair], Reason: unpriced.Reason, LastPricedRound: unpriced.LastPricedRound}
+		if a.Header.FormatVersion != chain.Format1 {
+			results[pair].Estimate = max(price, unpriced.Estimate)
+		}
+	}
+	return results
+}
+
+// Absence is a node's answer, after the run, that a round is skipped or unknown.
+type Absence struct {
+	Node  int    `json:"node"`
+	Round uint64 `json:"round"`
+	Code  string `json:"code"`
+}
+
+// Remargin is a round that the liquidation engine used, or the error that stopped the engine.
+type Remargin struct {
+	Round    uint64        `json:"round"`
+	Duration time.Duration `json:"duration_ns"`
+	// Liquidated is the result of DigestAccounts.
+	Liquidated Digest `json:"liquidated"`
+	Error      string `json:"error,omitempty"`
+}
+
+// DigestAccounts abbreviates a list of account indexes.
+func DigestAccounts(indexes []int) Digest {
+	var encoded []byte
+	for _, index := range indexes {
+		encoded = binary.AppendUvarint(encoded, uint64(index))
+	}
+	return NewDigest(sha256.Sum256(encoded))
 }
 
 // Evidence is a proof of equivocation that a node served.

@@ -105,6 +105,8 @@ type History struct {
 	Reads     []*Read
 	Audits    []*Audit
 	Evidence  []*Evidence
+	Absences  []*Absence
+	Remargins []*Remargin
 }
 
 // ReadDirectories merges the histories in the given output directories.
@@ -164,6 +166,8 @@ func (h *History) Decode(reader io.Reader) error {
 		appendIfSet(&h.Reads, e.Read)
 		appendIfSet(&h.Audits, e.Audit)
 		appendIfSet(&h.Evidence, e.Evidence)
+		appendIfSet(&h.Absences, e.Absence)
+		appendIfSet(&h.Remargins, e.Remargin)
 	}
 	return scanner.Err()
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -16,7 +17,10 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 )
 
-const auditTimeout = time.Minute
+const (
+	auditTimeout    = time.Minute
+	gapWitnessCount = 10
+)
 
 // AuditRounds fetches each round with its reveals from one of nodes, a different one each time,
 // and records its audit. It returns the rounds that no node served completely.
@@ -42,12 +46,28 @@ func (r *Recorder) AuditRounds(ctx context.Context, rounds []uint64, nodes []int
 	return incomplete
 }
 
+// AuditGaps asks some of nodes for each round that no client has verified, up to the last one served, and records their answers.
+func (r *Recorder) AuditGaps(ctx context.Context, nodes []int) {
+	number := uint64(1)
+	for _, served := range r.ListServedRounds() {
+		for ; number < served; number++ {
+			first := int(number) * gapWitnessCount % len(nodes)
+			r.AuditRounds(ctx, []uint64{number}, nodes[first:min(first+gapWitnessCount, len(nodes))])
+		}
+		number++
+	}
+}
+
 // fetchRound tries each node until one serves the reveals too. The checker reports what is missing.
 func (r *Recorder) fetchRound(ctx context.Context, number uint64, nodes []int) (input check.AuditInput) {
 	for offset := 0; offset < len(nodes) && input.Transcript == nil; offset++ {
 		node, path := nodes[(int(number)+offset)%len(nodes)], fmt.Sprintf("/v1/rounds/%d", number)
 		var answer schema.Round
-		if r.GetJSON(ctx, node, path, auditTimeout, &answer) != nil || answer.Round != number {
+		err := r.GetJSON(ctx, node, path, auditTimeout, &answer)
+		if refusal, ok := errors.AsType[*schema.Error](err); ok && (refusal.Code == schema.CodeSkipped || refusal.Code == schema.CodeUnknown) {
+			r.Writer.Write(history.Event{Absence: &history.Absence{Node: node, Round: number, Code: refusal.Code}})
+		}
+		if err != nil || answer.Round != number {
 			continue
 		}
 		index, err := r.findCommittee(answer.CommitteeHash)

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -67,18 +68,19 @@ func (r *Recorder) followStream(ctx context.Context, node int, last uint64) (_ u
 			continue
 		}
 		ctxtime.Sleep(ctx, f.stamp.At+verificationDelay-time.Since(r.genesisTime))
-		receipt := r.verifyFrame(f, last)
-		r.Writer.Write(history.Event{Receipt: receipt})
-		if isForged = receipt.Error != ""; isForged {
+		if number, err := r.recordFrame(f); err != nil {
+			r.Writer.Write(history.Event{Receipt: &history.Receipt{Stamp: f.stamp, Round: last + 1, Error: formatError(err)}})
+			isForged = true
 			cancel()
 		} else {
-			last = receipt.Round
+			last = number
 		}
 	}
 	return last, isForged
 }
 
-func (r *Recorder) verifyFrame(f frame, last uint64) *history.Receipt {
+// recordFrame records the round in f if it verifies, and returns its number. An uncertified base gets no receipt.
+func (r *Recorder) recordFrame(f frame) (uint64, error) {
 	r.verifierSlots <- struct{}{}
 	defer func() { <-r.verifierSlots }()
 	start := time.Now()
@@ -87,15 +89,21 @@ func (r *Recorder) verifyFrame(f frame, last uint64) *history.Receipt {
 	if err == nil {
 		index, err = r.findCommittee(round.Header.CommitteeHash)
 	}
-	if err == nil {
-		err = round.Verify(r.networkID, r.Committees[index])
-	}
 	if err != nil {
-		return &history.Receipt{Stamp: f.stamp, Round: last + 1, Error: formatError(err)}
+		return 0, err
 	}
-	receipt := r.newReceipt(f.stamp, &round.Header)
-	receipt.Verification = time.Since(start).Truncate(10 * time.Microsecond)
-	return receipt
+	committee := r.Committees[index]
+	if err := errors.Join(round.Header.VerifyLink(r.networkID, committee, &round.Certificate), round.CheckResults(committee)); err != nil {
+		return 0, err
+	}
+	if round.IsCertified() {
+		receipt := r.newReceipt(f.stamp, &round.Header)
+		receipt.Verification = time.Since(start).Truncate(10 * time.Microsecond)
+		r.Writer.Write(history.Event{Receipt: receipt})
+	} else {
+		r.Writer.Write(history.Event{Audit: history.NewAudit(f.stamp.Node, round)})
+	}
+	return round.Header.Round, nil
 }
 
 func (r *Recorder) newReceipt(stamp history.Stamp, header *chain.Header) *history.Receipt {
@@ -111,7 +119,7 @@ func describeReceipt(stamp history.Stamp, header *chain.Header) *history.Receipt
 // Probe reads node's newest price once per period during and after the faults that can remove a
 // quorum or restart a node, until ctx ends.
 func (r *Recorder) Probe(ctx context.Context, node int) {
-	faults := r.Plan.FilterOccurrences(scenario.Crash, scenario.Pause, scenario.Partition, scenario.Rotate)
+	faults := r.Plan.FilterOccurrences(scenario.Crash, scenario.Pause, scenario.Partition, scenario.Rotate, scenario.Upgrade)
 	for round := 1; ; round++ {
 		at := r.Plan.GetSampleTime(round) + time.Duration(probePhase*float64(r.Genesis.Period()))
 		if at < time.Since(r.genesisTime) {

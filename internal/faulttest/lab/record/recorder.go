@@ -13,14 +13,16 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 )
 
 const (
-	retryDelay    = 100 * time.Millisecond
-	maxErrorBytes = 300
+	retryDelay      = 100 * time.Millisecond
+	maxErrorBytes   = 300
+	maxRefusalBytes = 4096
 )
 
 // Config describes the network to record.
@@ -104,7 +106,11 @@ func (r *Recorder) openResponse(ctx context.Context, node int, path string) (io.
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status alone is enough.
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalBytes)) // The status alone is enough.
+		var refusal struct{ Error *schema.Error }
+		if json.Unmarshal(body, &refusal) == nil && refusal.Error != nil {
+			return nil, fmt.Errorf("GET %s: status %d: %w", path, response.StatusCode, refusal.Error)
+		}
 		return nil, fmt.Errorf("GET %s: status %d: %s", path, response.StatusCode, body)
 	}
 	return response.Body, nil

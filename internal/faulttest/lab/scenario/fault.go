@@ -28,6 +28,7 @@ const (
 	VendorBias    = market.KindVendorBias
 	PriceJump     = market.KindPriceJump
 	Rotate        = "rotate"
+	Upgrade       = "upgrade"
 )
 
 // Values of the keys disk, after, block and stop.
@@ -126,6 +127,7 @@ var (
 		ClockSkew: {"select", "min max"},
 		Byzantine: {"select behaviors", "skew_bps"},
 		Rotate:    {"select", "stop"},
+		Upgrade:   {"duration", ""},
 	}
 )
 

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -9,10 +10,14 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/topology"
 )
 
 // Forever is the end of a fault without a duration. It leaves room for adding margins.
 const Forever = time.Duration(math.MaxInt64 / 2)
+
+// MinSkewedDeadline is the least time that a round gets if clocks are more than a period apart.
+const MinSkewedDeadline = 5 * time.Second
 
 // Plan is a scenario with every repeat expanded and every selector resolved. It is a pure function
 // of Text, so each process and each host derives the same one. Its times count from the genesis time.
@@ -102,6 +107,9 @@ func (p *Plan) GetEnd() time.Duration {
 	var lag time.Duration
 	for node := range p.ValidatorCount() {
 		lag = max(lag, -SumClockOffsets(skews, node, deadline))
+	}
+	if len(skews) > 0 {
+		deadline = max(deadline, p.GetSampleTime(p.Rounds)+MinSkewedDeadline)
 	}
 	return deadline + min(lag, time.Minute)
 }
@@ -280,4 +288,23 @@ func (p *Plan) planRotation(o *Occurrence, current *Committee) error {
 	}
 	o.CommitteeIndex = len(p.Committees)
 	return p.addCommittee(next)
+}
+
+// validateUpgrade refuses what needs the lab's hooks while the nodes run an old release, which has none.
+func (p *Plan) validateUpgrade() error {
+	upgrades := p.FilterOccurrences(Upgrade)
+	switch {
+	case len(upgrades) == 0:
+		return nil
+	case len(upgrades) > 1:
+		return fmt.Errorf("the scenario has %d upgrades, expected at most 1", len(upgrades))
+	case p.Network.Topology != topology.LAN.Name || p.Network.LossPercent+p.Network.BandwidthMbit > 0:
+		return errors.New("an upgrade needs network.topology lan, without loss_percent or bandwidth_mbit")
+	}
+	for _, o := range p.FilterOccurrences(Crash, Pause, Partition, Link, ClockSkew, Byzantine, Rotate) {
+		if o.Start < upgrades[0].End {
+			return fmt.Errorf("fault[%d] (%s) starts before the upgrade ends, which only a fault of the market may", o.FaultIndex, o.Kind)
+		}
+	}
+	return nil
 }

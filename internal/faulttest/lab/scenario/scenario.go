@@ -69,7 +69,13 @@ type Dialect struct {
 }
 
 // Parse decodes and validates a scenario file of the lab, and expands it into its plan.
-func Parse(text []byte) (*Plan, error) { return Dialect{Keys: keysByKind}.Parse(text) }
+func Parse(text []byte) (*Plan, error) {
+	plan, err := Dialect{Keys: keysByKind}.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	return plan, plan.validateUpgrade()
+}
 
 // Parse decodes and validates a scenario file, and expands it into its plan.
 func (d Dialect) Parse(text []byte) (*Plan, error) {

@@ -1,0 +1,87 @@
+package check
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/examples/liquidator/engine"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+	"github.com/pico-markets/oracle/internal/market"
+)
+
+func convertPrices(prices []chain.Price) []float64 {
+	values := make([]float64, len(prices))
+	for index, price := range prices {
+		values[index] = price.Float64()
+	}
+	return values
+}
+
+// GenerateBook returns the plan's accounts, opened at the true prices of the genesis time.
+func GenerateBook(plan *scenario.Plan, simulator *market.Market, genesisTime time.Time) (*engine.Book, error) {
+	return engine.GenerateBook(engine.BookConfig{Seed: uint64(plan.Seed), AccountCount: plan.Load.Accounts, PairZipf: plan.Load.PairZipf,
+		Pairs: simulator.Pairs(), OpeningPrices: convertPrices(simulator.TruePrices(genesisTime))})
+}
+
+// auditLiquidations repeats the rounds that the engine used during the run, and compares its book with the true prices
+// of every scheduled round. So an insolvent account also counts as missed in a round that was skipped, stale or late.
+func (c *checker) auditLiquidations() error {
+	if c.plan.Load.Accounts == 0 {
+		return nil
+	}
+	book, err := GenerateBook(c.plan, c.market, c.genesisTime)
+	if err != nil {
+		return err
+	}
+	var durationsMs []float64
+	remargins := map[uint64]*history.Remargin{}
+	for _, remargin := range c.Remargins {
+		if remargin.Error != "" {
+			c.addFailure("the liquidation engine stopped: %s", remargin.Error)
+			continue
+		}
+		remargins[remargin.Round], durationsMs = remargin, append(durationsMs, toMs(remargin.Duration))
+	}
+	if c.report.RemarginMs = summarize(durationsMs); len(remargins) == 0 {
+		c.addFailure("the liquidation engine used no round")
+	}
+	for _, r := range c.listPlannedRounds() {
+		var result engine.Result
+		if remargin := remargins[r.number]; remargin != nil && r.audit != nil {
+			if result, err = book.Remargin(engine.NewRound(r.number, c.market.Pairs(), r.results)); err != nil {
+				return fmt.Errorf("repeat the liquidations: %w", err)
+			}
+			c.expect(remargin.Liquidated == history.DigestAccounts(result.Liquidated), agreement, r.number,
+				"the engine liquidated other accounts than the %d that the certified results give", len(result.Liquidated))
+		}
+		c.auditBook(book, r, result.Liquidated)
+	}
+	return nil
+}
+
+func (c *checker) auditBook(book *engine.Book, r *round, liquidated []int) {
+	var truePrices [][]float64
+	for _, truth := range c.listTruePrices(r) {
+		truePrices = append(truePrices, convertPrices(truth))
+	}
+	row := &c.report.Rounds[r.number-1]
+	row.Liquidations = len(liquidated)
+	row.WrongfulLiquidations, row.MissedLiquidations = book.Audit(liquidated, toleranceBps, truePrices...)
+	wrongfulCount := row.WrongfulLiquidations
+	if offsetBps := c.getVenueOffsetBps(r); offsetBps > 0 {
+		wrongfulCount, _ = book.Audit(liquidated, toleranceBps+offsetBps, truePrices...)
+	}
+	c.report.WrongfulAtEveryVenue += wrongfulCount
+}
+
+// getVenueOffsetBps returns how far the active dispersions move a venue from the true price.
+func (c *checker) getVenueOffsetBps(r *round) (offsetBps float64) {
+	for _, o := range c.plan.FilterOccurrences(market.KindVendorDispersion) {
+		if o.IsActive(r.sampled) {
+			offsetBps += o.SpreadBps / 2
+		}
+	}
+	return offsetBps
+}
