@@ -18,6 +18,7 @@ type roundVector struct {
 		Bounds Bounds
 	}
 	Hash       Hash
+	Frontier   []Hash `json:"history_frontier"`
 	Paths      [][]Hash
 	Transcript Transcript
 }
@@ -73,7 +74,7 @@ func checkVectors(t *testing.T, path string) {
 	isValid := func(vector roundVector, parent *Header) bool {
 		committee := committees[parent.NextCommitteeHash]
 		return vector.Header.Extends(parent) && vector.Certificate.VerifyFinal(networkID, committee, vector.Header) == nil &&
-			len(vector.Results) == len(committee.Pairs) &&
+			ComputeHistoryRoot(vector.Frontier) == vector.Header.HistoryRoot && len(vector.Results) == len(committee.Pairs) &&
 			ComputeRoot(vector.Header.FormatVersion, committee, vector.decodeResults()) == vector.Header.ResultsRoot
 	}
 	require.NotEmpty(t, vectors.Rounds)

@@ -29,7 +29,11 @@ type roundBody struct {
 	Prices []pairResult `json:"prices,omitzero"`
 	pairResult
 	MerklePath []proof.Hash `json:"merkle_path,omitzero"`
+	Frontier   []proof.Hash `json:"history_frontier,omitzero"`
 }
+
+// isUncertified reports whether the body has the form of a restart's base without its own certificate: an empty list of prices.
+func (b *roundBody) isUncertified() bool { return b.Prices != nil && len(b.Prices) == 0 }
 
 // answer is an event whose body is certified.
 type answer struct {
@@ -86,12 +90,8 @@ func (v *verifier) checkCertificates(promise *Promise) {
 		candidate := &candidates[index]
 		body, err := memoize(&bodies, candidate.Body, func() (*roundBody, error) { return v.decodeRound(candidate.Body) })
 		if err == nil {
-			_, err = memoize(&certificates, body.Hash.String()+candidate.Certificate, func() (any, error) {
-				var certificate proof.Certificate
-				if err := json.Unmarshal([]byte(candidate.Certificate), &certificate); err != nil {
-					return nil, fmt.Errorf("certificate: %w", err)
-				}
-				return nil, certificate.VerifyFinal(v.genesisHeader.NetworkID, v.committees[body.CommitteeHash], &body.Header)
+			_, err = memoize(&certificates, fmt.Sprint(body.Hash, body.isUncertified(), candidate.Certificate), func() (any, error) {
+				return nil, v.verifyCertificate(body, candidate.Certificate)
 			})
 		}
 		candidate.body = body
@@ -101,10 +101,29 @@ func (v *verifier) checkCertificates(promise *Promise) {
 		if errs[index] != nil && v.isFromByzantine(candidate.Event) {
 			v.forgeries = append(v.forgeries, candidate.Event)
 		} else if promise.expect(errs[index] == nil, "%s: %v", describe{candidate.Event}, errs[index]) {
-			v.answers = append(v.answers, candidate)
+			v.addAnswer(candidate)
 		}
 	}
 	v.addFigure("forged answers from Byzantine nodes, all rejected", len(v.forgeries))
+}
+
+func (v *verifier) verifyCertificate(body *roundBody, text string) error {
+	var certificate proof.Certificate
+	if err := json.Unmarshal([]byte(text), &certificate); err != nil {
+		return fmt.Errorf("certificate: %w", err)
+	}
+	if body.isUncertified() {
+		return certificate.VerifyRestart(v.genesisHeader.NetworkID, v.committees[body.CommitteeHash], &body.Header)
+	}
+	return certificate.VerifyFinal(v.genesisHeader.NetworkID, v.committees[body.CommitteeHash], &body.Header)
+}
+
+func (v *verifier) addAnswer(verified answer) {
+	if verified.body.isUncertified() {
+		v.bases[verified.body.Hash] = &verified.body.Header
+	} else {
+		v.answers = append(v.answers, verified)
+	}
 }
 
 var roundKinds = []record.Kind{record.Latest, record.Numbered, record.Stream, record.History}
@@ -119,6 +138,12 @@ func (v *verifier) decodeRound(text string) (*roundBody, error) {
 	if committee == nil || body.Hash != body.ComputeHash() {
 		return nil, errors.New("unknown committee_hash, or hash is not that of the header")
 	}
+	if body.Frontier != nil && proof.ComputeHistoryRoot(body.Frontier) != body.HistoryRoot {
+		return nil, errors.New("history_frontier does not match history_root")
+	}
+	if body.isUncertified() {
+		return &body, nil
+	}
 	entries := body.Prices
 	if entries == nil {
 		entries = []pairResult{body.pairResult}
@@ -129,15 +154,18 @@ func (v *verifier) decodeRound(text string) (*roundBody, error) {
 		if entry.Status != getStatus(entry.Result) {
 			return nil, fmt.Errorf("%s has status %q and price %s", entry.Pair, entry.Status, entry.Price)
 		}
+		if err := entry.CheckForm(body.FormatVersion); err != nil {
+			return nil, fmt.Errorf("%s: %w", entry.Pair, err)
+		}
 		pairs = append(pairs, entry.Pair)
 		results = append(results, entry.Result)
 	}
 	if body.Prices == nil {
 		index := slices.Index(committee.Pairs, body.Pair)
-		if index < 0 || !proof.VerifyPath(body.ResultsRoot, committee.Pairs, index, body.Result, body.MerklePath) {
+		if index < 0 || !proof.VerifyPath(&body.Header, committee, index, body.Result, body.MerklePath) {
 			return nil, fmt.Errorf("merkle_path does not prove the result of %q", body.Pair)
 		}
-	} else if !slices.Equal(pairs, committee.Pairs) || proof.ComputeRoot(pairs, results) != body.ResultsRoot {
+	} else if !slices.Equal(pairs, committee.Pairs) || proof.ComputeRoot(body.FormatVersion, committee, results) != body.ResultsRoot {
 		return nil, errors.New("prices do not match results_root")
 	}
 	return &body, nil

@@ -2,10 +2,10 @@ package verify
 
 import (
 	"cmp"
-	"encoding/json"
 	"net/http"
 	"slices"
 
+	"github.com/pico-markets/oracle/check/proof"
 	"github.com/pico-markets/oracle/check/record"
 )
 
@@ -35,27 +35,21 @@ func (v *verifier) checkAgreement(promise *Promise) {
 	v.quorumStep = v.findQuorumStep()
 	for _, event := range v.events[record.Numbered] {
 		if event.StatusCode == http.StatusGone && !v.isFromByzantine(event) {
-			var body struct {
-				Error struct {
-					NextRound int64 `json:"next_round"`
-				}
-			}
-			next := v.findNextRound(event.Round)
-			isGap := json.Unmarshal([]byte(event.Body), &body) == nil && next != nil && next.Round > event.Round &&
-				next.Round == body.Error.NextRound
-			promise.expect(isGap, "%s: %s contradicts the chain", describe{event}, event.Body)
+			promise.expect(v.isGapJustified(event), "%s: %s contradicts the chain", describe{event}, event.Body)
 		}
 	}
 }
 
 // checkOrder requires one hash chain from genesis, and that each answer is the requested one.
 func (v *verifier) checkOrder(promise *Promise) {
-	parent := v.genesisHeader
+	tip := proof.Tip{Header: v.genesisHeader}
 	for _, round := range v.chain {
-		promise.expect(round.Extends(parent) && round.TimestampMs > parent.TimestampMs,
-			"round %d does not extend round %d", round.Round, parent.Round)
-		round.parent = parent
-		parent = &round.Header
+		for index, header := range v.listHeadersAfter(tip.Round, &round.Header) {
+			promise.expect(header.Extends(tip.Header) && header.TimestampMs > tip.TimestampMs && (index == 0 || header.FollowsRestart()),
+				"round %d does not extend round %d", header.Round, tip.Round)
+			round.parent = tip
+			tip = v.extendTip(tip, header, round)
+		}
 	}
 	for _, answer := range v.answers {
 		if v.isFromByzantine(answer.Event) {
@@ -67,7 +61,8 @@ func (v *verifier) checkOrder(promise *Promise) {
 		case record.Numbered:
 			isRequested = isRequested && body.Round == answer.Round
 		case record.Stream, record.History:
-			isRequested = isRequested && body.PreviousRound <= answer.Round && answer.Round < body.Round
+			isRequested = isRequested && v.listHeadersAfter(answer.Round, &body.Header)[0].PreviousRound <= answer.Round &&
+				answer.Round < body.Round
 		}
 		promise.expect(isRequested, "%s: got round %d and pair %q for round %d", describe{answer.Event},
 			body.Round, body.Pair, answer.Round)

@@ -53,7 +53,7 @@ func (v *verifier) verifyWatchLine(event *record.Event, lastRound int64) (int64,
 	return line.Round, nil
 }
 
-// verifyLiquidatorLine requires that a liquidation uses a newer round that is published, fresh and priced.
+// verifyLiquidatorLine requires that a liquidation uses a newer round that is published, fresh, and has a price or a bound.
 func (v *verifier) verifyLiquidatorLine(event *record.Event, lastRound int64) (int64, error) {
 	var number, liquidatedCount int64
 	fieldCount, _ := fmt.Sscanf(event.Body, "round %d: %d liquidated", &number, &liquidatedCount)
@@ -62,7 +62,9 @@ func (v *verifier) verifyLiquidatorLine(event *record.Event, lastRound int64) (i
 		return lastRound, fmt.Errorf("%q names no published round after %d", event.Body, lastRound)
 	}
 	isStale := event.ReceivedMs-round.TimestampMs > v.getStalenessLimitMs()+clockMarginMs
-	hasPrice := slices.ContainsFunc(round.Prices, func(result pairResult) bool { return result.Price != 0 })
+	hasPrice := slices.ContainsFunc(round.Prices, func(result pairResult) bool {
+		return max(result.Price, result.LowerBound, result.UpperBound) != 0
+	})
 	if liquidatedCount > 0 && (isStale || !hasPrice) {
 		return number, fmt.Errorf("%q uses a stale or unpriced round", event.Body)
 	}

@@ -23,6 +23,8 @@ const (
 	clockStepMs = 1200
 	// Members a to d approve in approvalRound that e replaces d.
 	approvalRound = 10
+	// Only round 1 has format 1. The committee restarts at restartRound, from round 3.
+	restartRound = 6
 )
 
 // The fixture's partition leaves no quorum for these rounds, and its last value becomes stale.
@@ -67,9 +69,20 @@ func certify(committee *proof.Committee, header *proof.Header, signerCount int) 
 	return encode(proof.Certify(committee, header, seeds))
 }
 
+// getScope returns the scope of round, which follows parent.
+func getScope(parent *proof.Header, round int64) proof.Scope {
+	scope := proof.Scope{FormatVersion: proof.Format2, NetworkID: parent.NetworkID, CommitteeHash: parent.NextCommitteeHash}
+	if round == 1 {
+		scope.FormatVersion = proof.Format1
+	} else if round >= restartRound {
+		scope.Incarnation = restartRound
+	}
+	return scope
+}
+
 func signCommit(name string, parent *proof.Header, commit proof.Commit) proof.Commit {
 	key, _ := deriveKeys(name)
-	commit.Signature = ed25519.Sign(key, commit.BuildMessage(parent.NetworkID, parent.NextCommitteeHash, parent.Height+1))
+	commit.Signature = ed25519.Sign(key, commit.BuildMessage(getScope(parent, commit.Round), parent.Height+1))
 	return commit
 }
 
@@ -139,6 +152,7 @@ func buildFixture(defects defects) *fixture {
 	f.add(record.Event{Kind: record.Lie})
 	f.add(record.Event{Kind: record.Committee, Body: encode(nextCommittee)})
 	parent := f.Genesis.BuildHeader()
+	tip := proof.Tip{Header: parent}
 	for round := int64(1); round <= roundCount; round++ {
 		if slices.Contains(skippedRounds, round) {
 			continue
@@ -146,38 +160,34 @@ func buildFixture(defects defects) *fixture {
 		if parent.NextCommitteeHash == nextCommittee.ComputeHash() {
 			committee = nextCommittee
 		}
-		transcript := &proof.Transcript{Seal: proof.Seal{Height: parent.Height + 1, ParentHash: parent.ComputeHash(), Round: round}}
+		scope := getScope(parent, round)
+		transcript := &proof.Transcript{
+			Seal: proof.Seal{Height: parent.Height + 1, ParentHash: parent.ComputeHash(), Incarnation: scope.Incarnation, Round: round},
+		}
 		for index, member := range committee.Members {
 			if defects.unsealed[round] == member.Name {
 				continue
 			}
-			reveal := proof.Reveal{MemberIndex: index, Salt: deriveSalt(member.Name, round),
-				SampledAtMs: getTime(round, 0), Prices: []proof.Price{truePrice + proof.Price(index)}}
-			switch round {
-			case approvalRound:
-				reveal.Approvals = []proof.Hash{nextCommittee.ComputeHash()}
-			case roundCount:
-				reveal.Prices[0] = 0
-			}
+			reveal := buildReveal(scope, index, member, round, nextCommittee)
 			if defects.editReveal != nil {
 				defects.editReveal(round, &reveal)
 			}
-			commit := proof.Commit{MemberIndex: index, Round: round, Digest: reveal.ComputeDigest(parent, round, member.PublicKey)}
+			commit := proof.Commit{MemberIndex: index, Round: round, Digest: reveal.ComputeDigest(scope, &transcript.Seal, member.PublicKey)}
 			transcript.Seal.Commits = append(transcript.Seal.Commits, signCommit(member.Name, parent, commit))
 			if member.Name != defects.withholder {
 				transcript.Reveals = append(transcript.Reveals, reveal)
 			}
 		}
-		header, results := transcript.Recompute(&f.Genesis, committee, parent)
+		header, results := transcript.Recompute(scope.FormatVersion, &f.Genesis, committee, tip)
 		if defects.editResults != nil {
 			defects.editResults(round, results)
-			header.ResultsRoot = proof.ComputeRoot(committee.Pairs, results)
+			header.ResultsRoot = proof.ComputeRoot(scope.FormatVersion, committee, results)
 		}
 		if defects.editHeader != nil {
 			defects.editHeader(header)
 		}
 		f.addRound(committee, header, results[0], transcript)
-		parent = header
+		parent, tip = header, tip.Extend(header, committee.Pairs, func(int) bool { return results[0].Price != 0 })
 	}
 	stale := *f.find(record.Latest, 3)
 	stale.Path, stale.SentMs, stale.ReceivedMs, stale.IsStale = "-3", getTime(7, 0), getTime(7, 1), true
@@ -213,4 +223,19 @@ func (f *fixture) addRound(committee *proof.Committee, header *proof.Header, res
 	for _, node := range f.Nodes {
 		add(record.History, node.Name, header.PreviousRound, (roundCount+1-round)*periodMs, encode(body))
 	}
+}
+
+func buildReveal(scope proof.Scope, index int, member proof.Member, round int64, nextCommittee *proof.Committee) proof.Reveal {
+	reveal := proof.Reveal{MemberIndex: index, Salt: deriveSalt(member.Name, round),
+		SampledAtMs: getTime(round, 0), Prices: []proof.Price{truePrice + proof.Price(index)}}
+	switch round {
+	case approvalRound:
+		reveal.Approvals = []proof.Hash{nextCommittee.ComputeHash()}
+	case roundCount:
+		reveal.Prices[0] = 0
+	}
+	if scope.FormatVersion == proof.Format2 {
+		reveal.Bounds, reveal.Closed = make([]proof.Bounds, 1), proof.NewBitmap(1)
+	}
+	return reveal
 }

@@ -25,7 +25,7 @@ func (v *verifier) listPriceableRounds() []*publishedRound {
 	})
 }
 
-// checkInclusion requires a price for every pair, unless the abstentions of healthy members leave no healthy quorum for it.
+// checkInclusion requires an estimate for every pair, unless the abstentions of healthy members leave no healthy quorum for it.
 func (v *verifier) checkInclusion(promise *Promise) {
 	for _, round := range v.listPriceableRounds() {
 		reveals, sampleMs := map[int]proof.Reveal{}, v.getLifetime(round)[0]
@@ -35,7 +35,7 @@ func (v *verifier) checkInclusion(promise *Promise) {
 			}
 		}
 		for pairIndex, result := range round.Prices {
-			isExplained := result.Price != 0 || !round.committee.IsQuorum(round.committee.SumWeight(func(index int) bool {
+			isExplained := max(result.Price, result.Estimate) != 0 || !round.committee.IsQuorum(round.committee.SumWeight(func(index int) bool {
 				reveal, isCounted := reveals[index]
 				hasAbstained := isCounted && reveal.Prices[pairIndex] == 0
 				return !hasAbstained && v.isHealthy(round.committee.Members[index].Name, Interval{sampleMs, round.firstReceivedMs})

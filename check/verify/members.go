@@ -24,7 +24,7 @@ func (v *verifier) checkRotation(promise *Promise) {
 	slices.Sort(expectedNames)
 	handoverCount := 0
 	for _, round := range v.chain {
-		if round.CommitteeHash == round.parent.CommitteeHash || round.parent == v.genesisHeader {
+		if round.CommitteeHash == round.parent.CommitteeHash || round.parent.Header == v.genesisHeader {
 			continue
 		}
 		handoverCount++

@@ -37,7 +37,7 @@ func (v *verifier) checkEligibility(promise *Promise) {
 		round := v.rounds[events[index].Round]
 		errs[index] = json.Unmarshal([]byte(events[index].Body), &transcripts[index])
 		if errs[index] == nil {
-			errs[index] = transcripts[index].Verify(round.committee, round.parent, &round.Header)
+			errs[index] = transcripts[index].Verify(round.committee, round.parent.Header, &round.Header)
 		}
 	})
 	for index, event := range events {
@@ -61,7 +61,7 @@ func (v *verifier) checkEligibility(promise *Promise) {
 func (v *verifier) checkMedians(promise *Promise) {
 	for _, round := range v.chain {
 		if round.transcript != nil {
-			header, _ := round.transcript.Recompute(v.genesis, round.committee, round.parent)
+			header, _ := round.transcript.Recompute(round.FormatVersion, v.genesis, round.committee, round.parent)
 			promise.expect(header.ComputeHash() == round.Hash,
 				"round %d is %+v, and its reveals yield %+v", round.Round, round.Header, header)
 		}
@@ -88,7 +88,11 @@ func (v *verifier) checkHonestRange(promise *Promise) {
 			return v.isAffected(round.committee.Members[reveal.MemberIndex].Name, commitInterval, Byzantine)
 		})
 		for pairIndex, result := range round.Prices {
+			values := []proof.Price{result.Low, result.Price, result.High}
 			if result.Price == 0 {
+				values = []proof.Price{result.Estimate}
+			}
+			if result.Price == 0 && result.Estimate == 0 {
 				continue
 			}
 			lowest, highest := proof.Price(math.MaxUint32), proof.Price(0)
@@ -98,7 +102,7 @@ func (v *verifier) checkHonestRange(promise *Promise) {
 					highest = max(highest, price)
 				}
 			}
-			promise.expect(slices.IsSorted([]proof.Price{lowest, result.Low, result.Price, result.High, highest}),
+			promise.expect(lowest <= values[0] && slices.IsSorted(append(values, highest)),
 				"round %d %s: %+v is outside the honest reveals [%s, %s]", round.Round, result.Pair, result.Result, lowest, highest)
 		}
 	}
@@ -131,8 +135,11 @@ func (v *verifier) checkNoGuess(promise *Promise) {
 	for _, round := range v.chain {
 		hasNoSources := v.hasNoSources(round)
 		for pairIndex, result := range round.Prices {
-			if hasNoSources || round.transcript != nil && !round.committee.IsQuorum(sumReportedWeight(round, pairIndex)) {
-				promise.expect(result.Price == 0, "round %d prices %s without a quorum of live reports", round.Round, result.Pair)
+			lacksQuorum := round.transcript != nil && !round.committee.IsQuorum(sumReportedWeight(round, pairIndex))
+			if hasNoSources || lacksQuorum {
+				// One live vendor may still give an estimate, which is never firm.
+				promise.expect(result.Price == 0 && (!lacksQuorum || result.Estimate == 0),
+					"round %d prices %s without a quorum of live reports", round.Round, result.Pair)
 			}
 		}
 	}
@@ -172,8 +179,8 @@ func sumReportedWeight(round *publishedRound, pairIndex int) (weight int64) {
 	return weight
 }
 
-// checkAccuracy compares each price with the true prices at and just before the round's timestamp.
-func (v *verifier) checkAccuracy(promise *Promise) {
+// indexTruths returns, by round, the true prices at and just before its timestamp.
+func (v *verifier) indexTruths() map[int64][]map[string]json.Number {
 	truths := map[int64][]map[string]json.Number{}
 	for _, event := range v.events[record.Truth] {
 		var truth map[string]json.Number
@@ -181,6 +188,33 @@ func (v *verifier) checkAccuracy(promise *Promise) {
 			truths[event.Round] = append(truths[event.Round], truth)
 		}
 	}
+	return truths
+}
+
+// checkBounds requires that bounds with recent evidence miss no true price by more than toleranceBps.
+func (v *verifier) checkBounds(promise *Promise) {
+	truths := v.indexTruths()
+	for _, round := range v.chain {
+		for _, result := range round.Prices {
+			if age := result.EvidenceAge; !age.IsKnown || age.Ms > proof.MaxFirmAgeMs ||
+				truths[round.Round] == nil && round.firstReceivedMs >= v.endMs {
+				continue
+			}
+			promise.expect(slices.ContainsFunc(truths[round.Round], result.enclosesTruth),
+				"round %d %s: the bounds [%s, %s] miss the true price", round.Round, result.Pair, result.LowerBound, result.UpperBound)
+		}
+	}
+}
+
+func (r pairResult) enclosesTruth(truth map[string]json.Number) bool {
+	price, err := truth[r.Pair].Float64()
+	return err == nil && (r.LowerBound == 0 || r.LowerBound.Float64() <= price*(1+toleranceBps/1e4)) &&
+		(r.UpperBound == 0 || r.UpperBound.Float64() >= price*(1-toleranceBps/1e4))
+}
+
+// checkAccuracy compares each firm price with the true prices.
+func (v *verifier) checkAccuracy(promise *Promise) {
+	truths := v.indexTruths()
 	var errorsBps []float64
 	for _, round := range v.chain {
 		for _, result := range round.Prices {

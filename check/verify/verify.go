@@ -15,7 +15,7 @@ import (
 type publishedRound struct {
 	*roundBody
 	committee       *proof.Committee
-	parent          *proof.Header
+	parent          proof.Tip
 	firstReceivedMs int64
 	transcript      *proof.Transcript
 }
@@ -32,7 +32,9 @@ type verifier struct {
 	report        Report
 
 	// The first checks fill these in for the later ones.
-	answers    []answer
+	answers []answer
+	// bases holds, by hash, the headers that a node served with the certificate of a restart.
+	bases      map[proof.Hash]*proof.Header
 	forgeries  []*record.Event
 	chain      []*publishedRound
 	rounds     map[int64]*publishedRound
@@ -45,7 +47,7 @@ func Run(records []*record.Record, timeline *Timeline) (*Report, error) {
 	v := &verifier{
 		records: records, timeline: timeline, genesis: &records[0].Genesis, genesisHeader: records[0].Genesis.BuildHeader(),
 		nodes: records[0].Nodes, events: map[record.Kind][]*record.Event{}, rounds: map[int64]*publishedRound{},
-		dueRounds: map[int64]bool{},
+		dueRounds: map[int64]bool{}, bases: map[proof.Hash]*proof.Header{},
 	}
 	if err := errors.Join(timeline.validate(v.nodes), v.indexEvents()); err != nil {
 		return nil, err
@@ -57,6 +59,7 @@ func Run(records []*record.Record, timeline *Timeline) (*Report, error) {
 		{"certificate", v.checkCertificates},
 		{"agreement", v.checkAgreement},
 		{"order", v.checkOrder},
+		{"history", v.checkHistory},
 		{"eligibility", v.checkEligibility},
 		{"median", v.checkMedians},
 		{"validity", v.checkHonestRange},
@@ -77,6 +80,7 @@ func Run(records []*record.Record, timeline *Timeline) (*Report, error) {
 		{"freshness", v.checkFreshness},
 		{"timestamp", v.checkTimestamps},
 		{"accuracy", v.checkAccuracy},
+		{"bounds", v.checkBounds},
 		{"rotation", v.checkRotation},
 		{"evidence", v.checkEvidence},
 		{"consumers", v.checkConsumers},

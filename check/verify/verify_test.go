@@ -81,7 +81,7 @@ func failProbe(promise string) func(*fixture) {
 }
 
 func buildResult(price proof.Price) proof.Result {
-	return proof.Result{Price: price, Low: price, High: price, CountedWeight: 4}
+	return proof.Result{Price: price, Low: price, High: price, CountedWeight: 4, Estimate: price}.WithBounds(proof.Bounds{})
 }
 
 func replaceText(event *record.Event, old, replacement string) {
@@ -133,6 +133,21 @@ func refuse(event *record.Event, statusCode int, body string) {
 	event.StatusCode, event.Body, event.Certificate = statusCode, body, ""
 }
 
+func addGap(round int64, code string) func(*fixture) {
+	return func(f *fixture) {
+		f.add(record.Event{Kind: record.Numbered, Node: "a", Round: round})
+		refuse(f.Events[len(f.Events)-1], http.StatusGone, fmt.Sprintf(`{"error": {"code": %q, "next_round": 8}}`, code))
+	}
+}
+
+func TestGapsAroundARestartAreAccepted(t *testing.T) {
+	f := buildFixture(defects{})
+	for round, code := range map[int64]string{3: "unknown", restartRound - 1: "unknown", restartRound: "skipped"} {
+		addGap(round, code)(f)
+	}
+	require.Empty(t, verifyFixture(t, f).ListViolated())
+}
+
 // markStaleAfterRestart restarts node a after round 2. It then reports state, and serves that round as stale.
 func markStaleAfterRestart(f *fixture, state string) {
 	addFault(f, Down, Interval{getTime(2, 110), getTime(2, 120)}, "a")
@@ -166,6 +181,28 @@ var mutatedRecords = []struct {
 	{promise: "agreement", name: "published round called skipped", mutate: func(f *fixture) {
 		refuse(f.find(record.Numbered, 2), http.StatusGone, `{"error": {"code": "skipped", "next_round": 3}}`)
 	}},
+	{promise: "agreement", name: "round before a restart called skipped", mutate: addGap(5, "skipped")},
+	{promise: "agreement", name: "round after a restart called unknown", mutate: addGap(restartRound, "unknown")},
+	{promise: "agreement", name: "round before the base called unknown", mutate: addGap(2, "unknown")},
+	{promise: "certificate", name: "changed bound", mutate: func(f *fixture) {
+		replaceText(f.find(record.Latest, 2), `"upper_bound":"100.01002"`, `"upper_bound":"100.01"`)
+	}},
+	{promise: "certificate", name: "certified round without prices", mutate: func(f *fixture) {
+		f.find(record.Latest, 2).Body = encode(roundBody{Header: f.bodies[2].Header, Hash: f.bodies[2].Hash, Prices: []pairResult{}})
+	}},
+	{promise: "history", name: "another root", defects: defects{editHeader: func(header *proof.Header) {
+		if header.Round == 9 {
+			header.HistoryRoot[0]++
+		}
+	}}},
+	{promise: "history", name: "older last priced round",
+		defects: editResult(roundCount, proof.Result{Reason: "no_sources", LastPricedRound: roundCount - 2})},
+	{promise: "median", name: "narrower bounds than the reveals give", defects: editResult(2,
+		proof.Result{Price: truePrice + 1, Estimate: truePrice + 1, Low: truePrice + 1, High: truePrice + 2, CountedWeight: 4}.
+			WithBounds(proof.Bounds{}))},
+	{promise: "validity", name: "uncertain estimate above all reveals",
+		defects: editResult(2, proof.Result{Estimate: truePrice + 4, Reason: "too_uncertain"})},
+	{promise: "bounds", name: "bounds 60 bps off", mutate: func(f *fixture) { replaceText(f.find(record.Truth, 2), "100", "99.4") }},
 	{promise: "order", name: "stream omits a round", mutate: func(f *fixture) { f.find(record.Stream, 3).Round = 1 }},
 	{promise: "order", name: "stream repeats a round", mutate: func(f *fixture) { f.find(record.Stream, 3).Round = 3 }},
 	{promise: "order", name: "another round than requested", mutate: func(f *fixture) { f.find(record.Numbered, 3).Round = 2 }},

@@ -94,7 +94,7 @@ func (n *oldNetwork) waitForNewRound(countedCount int) {
 	n.t.Helper()
 	offset := len(readFile(n.t, n.logFile))
 	waitUntil(n.t, func(collect *assert.CollectT) {
-		require.Regexp(collect, fmt.Sprintf(`(?s)verified.*verified: BTC-USD [\d.]+, \d+/400 pairs priced, %d/4 members`, countedCount),
+		require.Regexp(collect, fmt.Sprintf(`(?s)verified.*verified: BTC-USD [\d.]+, \d+/400 pairs [a-z0-9, ]+, %d/4 members`, countedCount),
 			readFile(collect, n.logFile)[offset:])
 	})
 }

@@ -19,14 +19,21 @@ type Quote struct{ Estimate, Lower, Upper float64 }
 // NewQuote converts a verified result of either format. It drops bounds whose evidence is too old for a firm price.
 func NewQuote(result chain.Result) Quote {
 	if result.Estimate == chain.NoPrice {
-		price := result.Price.Float64()
+		price := convertPrice(result.Price)
 		return Quote{price, price / format1Tolerance, price * format1Tolerance}
 	}
 	quote := Quote{Estimate: result.Estimate.Float64()}
 	if age, isKnown := result.EvidenceAge(); isKnown && age <= chain.MaxFirmEvidenceAge {
-		quote.Lower, quote.Upper = result.LowerBound().Float64(), result.UpperBound().Float64()
+		quote.Lower, quote.Upper = convertPrice(result.LowerBound()), convertPrice(result.UpperBound())
 	}
 	return quote
+}
+
+func convertPrice(price chain.Price) float64 {
+	if price == chain.NoPrice {
+		return 0
+	}
+	return price.Float64()
 }
 
 // HasBounds reports whether q has both bounds.

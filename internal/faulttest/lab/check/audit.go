@@ -1,11 +1,11 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/check/proof"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 )
@@ -26,13 +26,10 @@ type auditor struct {
 	audit *history.Audit
 }
 
-// AuditRound recomputes a round from its reveals, with its own arithmetic for quorums and medians.
+// AuditRound recomputes a round from its reveals, with the arithmetic of package proof, which shares no code with package chain.
 func AuditRound(plan *scenario.Plan, input AuditInput) *history.Audit {
 	header := &input.Round.Header
-	a := &auditor{input, &history.Audit{Node: input.Node, Header: *header}}
-	for _, result := range input.Round.Results {
-		a.audit.Prices = append(a.audit.Prices, result.Price)
-	}
+	a := &auditor{input, history.NewAudit(input.Node, input.Round)}
 	var signerWeight uint64
 	for index, member := range input.Committee.Members {
 		if input.Round.Certificate.Signers.Has(index) {
@@ -107,52 +104,39 @@ func (a *auditor) checkEligibility() bool {
 	return true
 }
 
-type quote struct {
-	price  chain.Price
-	weight uint64
-}
-
 func (a *auditor) checkValidity(pair int, isHonest []bool) bool {
-	var quotes []quote
-	honestLow, honestHigh := chain.MaxPrice, chain.NoPrice
+	var quotes []proof.Quote
+	honestLow, honestHigh, formatVersion := chain.MaxPrice, chain.NoPrice, int(a.Round.Header.FormatVersion)
 	for _, reveal := range a.Transcript.Reveals {
-		if price := reveal.Prices[pair]; price != chain.NoPrice {
-			quotes = append(quotes, quote{price, a.Committee.Members[reveal.Member].Weight})
-			if isHonest[reveal.Member] {
-				honestLow, honestHigh = min(honestLow, price), max(honestHigh, price)
-			}
+		price := reveal.Prices[pair]
+		quote := proof.Quote{Estimate: proof.Price(price), Weight: int64(a.Committee.Members[reveal.Member].Weight)}
+		if formatVersion != proof.Format1 {
+			quote.Bounds, quote.IsClosed = convertBounds(reveal.Bounds[pair]), reveal.Closed.Has(pair)
+		}
+		if quotes = append(quotes, quote); price != chain.NoPrice && isHonest[reveal.Member] {
+			honestLow, honestHigh = min(honestLow, price), max(honestHigh, price)
 		}
 	}
-	actual, expected := a.Round.Results[pair], computeResult(quotes, a.Committee.TotalWeight())
-	if actual.IsPriced() && (actual.Price < honestLow || actual.Price > honestHigh) {
-		return a.addViolation(validity, "pair %d has price %s, outside the honest reveals from %s to %s", pair, actual.Price,
+	actual := a.Round.Results[pair]
+	if estimate := max(actual.Price, actual.Estimate); estimate != chain.NoPrice && (estimate < honestLow || estimate > honestHigh) {
+		return a.addViolation(validity, "pair %d has the estimate %s, outside the honest reveals from %s to %s", pair, estimate,
 			honestLow, honestHigh)
 	}
-	if actual != expected {
-		return a.addViolation(validity, "pair %d has result %v, the counted reveals give %v", pair, actual, expected)
+	expected := proof.ComputeResult(formatVersion, quotes, int64(a.Committee.TotalWeight()), int64(a.Committee.ToleranceBps(pair)))
+	if converted := convertResult(actual); converted != expected {
+		return a.addViolation(validity, "pair %d has result %v, the counted reveals give %v", pair, converted, expected)
 	}
 	return true
 }
 
-// computeResult follows the definitions literally, and shares no code with package chain.
-func computeResult(quotes []quote, totalWeight uint64) chain.Result {
-	var countedWeight uint64
-	for _, q := range quotes {
-		countedWeight += q.weight
-	}
-	if !isQuorum(countedWeight, totalWeight) {
-		return chain.Result{}
-	}
-	findFirst := func(factor, threshold uint64) chain.Price {
-		index, cumulative := 0, quotes[0].weight
-		for ; factor*cumulative < threshold; cumulative += quotes[index].weight {
-			index++
-		}
-		return quotes[index].price
-	}
-	slices.SortFunc(quotes, func(a, b quote) int { return cmp.Compare(a.price, b.price) })
-	result := chain.Result{Price: findFirst(2, countedWeight), Low: findFirst(3, totalWeight), CountedWeight: countedWeight}
-	slices.Reverse(quotes)
-	result.High = findFirst(3, totalWeight)
-	return result
+func convertBounds(bounds chain.Bounds) proof.Bounds {
+	return proof.Bounds{Lower: byte(bounds.Lower), Upper: byte(bounds.Upper), Age: byte(bounds.Age)}
+}
+
+// convertResult omits the last priced round, which checkAccumulatedState covers.
+func convertResult(result chain.Result) proof.Result {
+	return proof.Result{
+		Price: proof.Price(result.Price), Low: proof.Price(result.Low), High: proof.Price(result.High),
+		CountedWeight: int64(result.CountedWeight), Estimate: proof.Price(result.Estimate), Reason: result.Reason.String(),
+	}.WithBounds(convertBounds(result.Bounds))
 }

@@ -22,7 +22,9 @@ const (
 	twoThirdsPartition = "[[fault]]\nround = 4\noffset = \"-100ms\"\nduration = \"3s\"\nkind = \"partition\"\nsides = [{ ids = " +
 		"[0, 1, 2, 3] }]\n"
 	byzantineMember = "[[fault]]\nround = 1\nkind = \"byzantine\"\nbehaviors = [\"equivocate\"]\nselect = { ids = [5] }\n"
-	fastClock       = "[[fault]]\nround = 1\nkind = \"clock_skew\"\nmin = \"1200ms\"\nmax = \"1200ms\"\nselect = { ids = [2] }"
+	oppositeClocks  = "[[fault]]\nround = 1\nkind = \"clock_skew\"\nmin = \"15s\"\nmax = \"15s\"\nselect = { ids = [0, 1, 2] }\n" +
+		"[[fault]]\nround = 1\nkind = \"clock_skew\"\nmin = \"-15s\"\nmax = \"-15s\"\nselect = { ids = [3, 4, 5] }"
+	fastClock = "[[fault]]\nround = 1\nkind = \"clock_skew\"\nmin = \"1200ms\"\nmax = \"1200ms\"\nselect = { ids = [2] }"
 )
 
 // skipRounds jumps from round 3 to round next.
@@ -89,6 +91,15 @@ func regressAfterRestart(losesDisk bool) func(*fixture) {
 	return func(f *fixture) {
 		f.publishRest().addRestart(0, getTime(5, 600), losesDisk)
 		f.addRead(getTime(5, 900), 4)
+	}
+}
+
+// restartAndAnswer restarts at round 6 from round 3, and resumes with round 8. Node 0 then answers code for round.
+func restartAndAnswer(round uint64, code string) func(*fixture) {
+	return func(f *fixture) {
+		f.publishRounds(3, chaintest.Options{}).builder.Restart(6)
+		f.skipRounds(8)
+		f.Absences = append(f.Absences, &history.Absence{Round: round, Code: code})
 	}
 }
 
@@ -159,6 +170,41 @@ func TestMutatedHistories(t *testing.T) {
 		}},
 		"failed start from genesis": {order, "", func(f *fixture) {
 			f.publishRest().Reads = []*history.Read{{IsFromGenesis: true, Error: "bad"}}
+		}},
+
+		"round before a restart called skipped": {agreement, twoThirdsPartition, restartAndAnswer(5, "skipped")},
+		"round before a restart called unknown": {"", twoThirdsPartition, restartAndAnswer(5, "unknown")},
+		"round after a restart called unknown":  {agreement, twoThirdsPartition, restartAndAnswer(6, "unknown")},
+		"round after a restart called skipped":  {"", twoThirdsPartition, restartAndAnswer(6, "skipped")},
+		"published round called skipped":        {agreement, twoThirdsPartition, restartAndAnswer(2, "skipped")},
+		"served round that loses its certificate": {durability, twoThirdsPartition, func(f *fixture) {
+			restartAndAnswer(3, "unknown")(f)
+			f.Audits[2].IsUncertified = true
+		}},
+		"uncertified base": {"", strings.Replace(twoThirdsPartition, `"-100ms"`, `"-900ms"`, 1), func(f *fixture) {
+			restartAndAnswer(3, "unknown")(f)
+			f.Audits[2].IsUncertified = true
+			f.Receipts = slices.DeleteFunc(f.Receipts, func(receipt *history.Receipt) bool { return receipt.Round == 3 })
+		}},
+		"wrong history root": {order, "", func(f *fixture) {
+			header := &f.publishRest().Audits[roundCount-1].Header
+			header.HistoryRoot[0]++
+			for _, receipt := range f.findReceipts(roundCount) {
+				receipt.Hash = history.NewDigest(header.Hash())
+			}
+		}},
+		"uncertain price": {"", "", func(f *fixture) { f.publishRounds(2, chaintest.Options{}).publishRounds(4, wideBounds).publishRest() }},
+		"wrong last priced round": {validity, "", func(f *fixture) {
+			unpriced := f.publishRounds(2, chaintest.Options{}).publishRounds(4, wideBounds).publishRest().Audits[3].Unpriced
+			unpriced[0] = history.UnpricedResult{Estimate: unpriced[0].Estimate, LastPricedRound: 1}
+		}},
+		"skipped with clocks 30 periods apart":       {deadline, oppositeClocks, func(f *fixture) { f.skipRounds(5) }},
+		"a period late with clocks 30 periods apart": {"", oppositeClocks, delayRound},
+		"5 s late with clocks 30 periods apart": {deadline, oppositeClocks, func(f *fixture) {
+			f.publishRest().findReceipts(5)[0].At = getTime(10, 1)
+		}},
+		"engine that liquidates other accounts": {agreement, "[load]\naccounts = 10", func(f *fixture) {
+			f.publishRest().Remargins[1].Liquidated = history.DigestAccounts([]int{3})
 		}},
 
 		"late round": {deadline, "", delayRound},
@@ -250,15 +296,20 @@ func TestMutatedRounds(t *testing.T) {
 			input.Round.Certificate = f.builder.Certify(&input.Round.Header, chain.Finalize, 5)
 		}
 	}
+	raisePrice := func(step chain.Price) func(*fixture, *AuditInput) {
+		return certifyResult(func(result *chain.Result) { result.Price, result.Estimate = result.Price+step, result.Price+step })
+	}
 	for expected, mutate := range map[string]func(*fixture, *AuditInput){
-		"validity: outside the honest":   certifyResult(func(result *chain.Result) { result.Price += 3 }),
-		"validity: the counted reveals":  certifyResult(func(result *chain.Result) { result.Price++ }),
-		"validity: has result {no_price": certifyResult(func(result *chain.Result) { *result = chain.Result{} }),
-		"validity: give {no_price": func(f *fixture, input *AuditInput) {
+		"validity: outside the honest":  raisePrice(3),
+		"validity: the counted reveals": raisePrice(1),
+		"validity: {1000 true}":         certifyResult(func(result *chain.Result) { result.Bounds.Age++ }),
+		"validity: pair 1 has result":   certifyResult(func(result *chain.Result) { result.Bounds.Upper++ }),
+		"validity: has result {none":    certifyResult(func(result *chain.Result) { *result = chain.Result{Reason: chain.NoSources} }),
+		"validity: give {none": func(f *fixture, input *AuditInput) {
 			*input = f.buildRound(chaintest.Options{Withheld: newBitmap(0, 5)})
 			price := input.Transcript.Reveals[1].Prices[1]
 			certifyResult(func(result *chain.Result) {
-				*result = chain.Result{Price: price, Low: price, High: price, CountedWeight: 4}
+				*result = chain.Result{Price: price, Low: price, High: price, CountedWeight: 4, Estimate: price}
 			})(f, input)
 		},
 		"eligibility: does not open":           func(_ *fixture, input *AuditInput) { input.Transcript.Reveals[2].Prices[0]++ },

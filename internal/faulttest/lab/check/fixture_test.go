@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/examples/liquidator/engine"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/market"
@@ -28,6 +29,8 @@ type fixture struct {
 	plan    *scenario.Plan
 	builder *chaintest.Builder
 	market  *market.Market
+	// book is nil without accounts.
+	book *engine.Book
 }
 
 func newFixture(t testing.TB, scenarioSuffix string) *fixture {
@@ -38,6 +41,10 @@ func newFixture(t testing.TB, scenarioSuffix string) *fixture {
 	require.NoError(t, err)
 	f.Runs = []*history.Run{{FormatVersion: history.FormatVersion, Scenario: plan.Text, GenesisTimeMs: genesisTimeMs, HostCount: 1,
 		CommitteeHashes: []chain.Hash{f.builder.Tip.Committee.Hash()}, Nodes: plan.Committees[0].Members}}
+	if plan.Load.Accounts > 0 {
+		f.book, err = GenerateBook(plan, f.market, time.UnixMilli(genesisTimeMs))
+		require.NoError(t, err)
+	}
 	f.Usages = []*history.Usage{{Stamp: history.Stamp{Node: 1}, PeakRSSBytes: 1e6}}
 	for index := range plan.Faults {
 		f.Effects = append(f.Effects, &history.Effect{Fault: index, Count: 1})
@@ -66,6 +73,7 @@ func (f *fixture) publishRounds(last uint64, options chaintest.Options) *fixture
 		input := f.buildRound(options)
 		header := &input.Round.Header
 		f.Audits = append(f.Audits, AuditRound(f.plan, input))
+		f.remarginBook(input.Round)
 		for _, commit := range input.Transcript.Seal.Commits {
 			f.Reports = append(f.Reports, &history.Report{Stamp: history.Stamp{Node: commit.Member, At: getTime(header.Round, 0)},
 				Height: header.Height - 1, Round: header.Round, Commit: history.NewDigest(commit.Digest)})
@@ -87,6 +95,17 @@ func (f *fixture) publishRounds(last uint64, options chaintest.Options) *fixture
 		}
 	}
 	return f
+}
+
+func (f *fixture) remarginBook(round *chain.Round) {
+	if f.book == nil {
+		return
+	}
+	result, err := f.book.Remargin(engine.NewRound(round.Header.Round, f.market.Pairs(), round.Results))
+	if err != nil {
+		panic(err)
+	}
+	f.Remargins = append(f.Remargins, &history.Remargin{Round: round.Header.Round, Liquidated: history.DigestAccounts(result.Liquidated)})
 }
 
 func (f *fixture) publishRest() *fixture { return f.publishRounds(roundCount, chaintest.Options{}) }

@@ -1,0 +1,83 @@
+package verify
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/pico-markets/oracle/check/proof"
+	"github.com/pico-markets/oracle/check/record"
+)
+
+// findRestartBase returns the parent of header if header follows a restart and a client has received that parent, or else nil.
+func (v *verifier) findRestartBase(header *proof.Header) *proof.Header {
+	if !header.FollowsRestart() {
+		return nil
+	}
+	if round := v.rounds[header.PreviousRound]; round != nil && round.Hash == header.PreviousHash {
+		return &round.Header
+	}
+	return v.bases[header.PreviousHash]
+}
+
+// listHeadersAfter returns last, preceded by the consecutive bases of restarts above round. A node may lack their certificates.
+func (v *verifier) listHeadersAfter(round int64, last *proof.Header) []*proof.Header {
+	headers := []*proof.Header{last}
+	for base := v.findRestartBase(last); base != nil && base.Round > round; base = v.findRestartBase(base) {
+		headers = slices.Insert(headers, 0, base)
+	}
+	return headers
+}
+
+// isGapJustified reports whether the chain supports an answer that a round is skipped or unknown.
+// A round is skipped only if it was never certified. It is unknown if it is the base of a restart, or lies between that and the restart.
+func (v *verifier) isGapJustified(event *record.Event) bool {
+	var body struct {
+		Error struct {
+			Code      string
+			NextRound int64 `json:"next_round"`
+		}
+	}
+	if json.Unmarshal([]byte(event.Body), &body) != nil {
+		return false
+	}
+	published := v.findNextRound(event.Round + 1)
+	if published == nil {
+		return false
+	}
+	next := v.listHeadersAfter(event.Round, &published.Header)[0]
+	if next.FollowsRestart() && next.PreviousRound <= event.Round && event.Round < next.Incarnation {
+		return body.Error.Code == "unknown" && body.Error.NextRound <= published.Round
+	}
+	return body.Error.Code == "skipped" && v.rounds[event.Round] == nil && next.PreviousRound < event.Round &&
+		next.Round <= body.Error.NextRound && body.Error.NextRound <= published.Round
+}
+
+// extendTip adds header, which is that of round or of an uncertified base before it. No node serves the results of such a base,
+// so it counts as priced where round says so.
+func (v *verifier) extendTip(tip proof.Tip, header *proof.Header, round *publishedRound) proof.Tip {
+	isPriced := map[string]bool{}
+	for _, result := range round.Prices {
+		isPriced[result.Pair] = result.Price != 0 || header.Round < round.Round && result.LastPricedRound == header.Round
+	}
+	pairs := v.committees[header.CommitteeHash].Pairs
+	return tip.Extend(header, pairs, func(pairIndex int) bool { return isPriced[pairs[pairIndex]] })
+}
+
+// checkHistory checks what each round of format 2 says about the earlier ones. Unlike checkMedians, it needs no transcript.
+func (v *verifier) checkHistory(promise *Promise) {
+	for _, round := range v.chain {
+		if round.FormatVersion == proof.Format1 {
+			continue
+		}
+		root := proof.ComputeHistoryRoot(round.parent.ComputeFrontier(&round.Header))
+		promise.expect(round.HistoryRoot == root && round.PreviousTimestampMs == round.parent.TimestampMs,
+			"round %d has history_root %s and previous_timestamp_ms %d, expected %s and %d",
+			round.Round, round.HistoryRoot, round.PreviousTimestampMs, root, round.parent.TimestampMs)
+		for _, result := range round.Prices {
+			if expected := round.parent.LastPricedRounds[result.Pair]; result.Price == 0 {
+				promise.expect(result.LastPricedRound == expected, "round %d %s: last_priced_round is %d, expected %d",
+					round.Round, result.Pair, result.LastPricedRound, expected)
+			}
+		}
+	}
+}
