@@ -62,7 +62,7 @@ func TestScheduledWeights(t *testing.T) {
 	}
 }
 
-// A host overrides lost votes after such a fault, which must not hide a halt within the budget.
+// A host accepts the loss of data after such a fault, which must not hide a halt within the budget.
 func TestOnlyTheByzantinePhaseBeyondTheBudgetOverlapsAWipe(t *testing.T) {
 	deployment := buildFullDeployment(t, "full", 1)
 	var names []string

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -23,6 +22,9 @@ import (
 
 // A starved node answers after up to starvationPause.
 const starvationPause, starvationRun = 500 * time.Millisecond, 50 * time.Millisecond
+
+// acceptanceTimeout bounds the wait for a restarted node to take accept-data-loss.
+const acceptanceTimeout = 30 * time.Second
 
 type nodeAction func(*node) error
 
@@ -48,7 +50,7 @@ func (r *runner) getActions(fault deploy.Fault) (apply func(context.Context) err
 		}, func() error { return nil }
 	}
 	byzantineActions := [2]nodeAction{r.restartWith(func(current *node) error { return r.setByzantineCommand(current, fault) }),
-		r.restartWith(func(current *node) error { return r.restoreHonestCommand(current, fault) })}
+		func(current *node) error { return r.endByzantineFault(current, fault) }}
 	actions, isInjected := map[deploy.Kind][2]nodeAction{
 		deploy.Pause:     {(*node).Pause, (*node).Resume},
 		deploy.Crash:     {crashWith(nil), (*node).Start},
@@ -155,25 +157,22 @@ func (r *runner) setByzantineCommand(current *node, fault deploy.Fault) error {
 	return nil
 }
 
-var newestRoundPattern = regexp.MustCompile(`Newest round: (\d+)`)
-
-// restoreHonestCommand ends the Byzantine fault. Such a member signs votes that its log lacks, and counts as having lost them.
-// Beside lost disks that can exceed a third and halt the chain, so only then does it run the operator's override.
-// It is faulty at those heights anyway, so the override adds no faulty weight.
-func (r *runner) restoreHonestCommand(current *node, fault deploy.Fault) error {
-	current.byzantineCommand = nil
-	if !r.deployment.OverlapsWipe(fault) {
-		return nil
+// endByzantineFault restarts the node with the honest program. Such a member signs votes that its log lacks, and counts as having
+// lost them. Beside lost disks that can exceed a third and halt the chain, so only then does its operator accept the loss.
+func (r *runner) endByzantineFault(current *node, fault deploy.Fault) error {
+	err := r.restartWith(func(current *node) error { current.byzantineCommand = nil; return nil })(current)
+	if err != nil || !r.deployment.OverlapsWipe(fault) {
+		return err
 	}
-
-	// Without a round, the command prints the newest one and fails.
-	arguments := []string{"override-lost-votes", "--home", current.home}
-	err := r.runOracle(context.Background(), arguments...)
-	match := newestRoundPattern.FindStringSubmatch(fmt.Sprint(err))
-	if match == nil {
-		return errors.Join(errors.New("oracle override-lost-votes printed no newest round"), err)
-	}
-	return r.runOracle(context.Background(), append(arguments, "--accept-fork-after-round", match[1])...)
+	ctx, cancel := context.WithTimeout(context.Background(), acceptanceTimeout)
+	defer cancel()
+	return retry(ctx, func() error {
+		var status nodeStatus
+		if err := deploy.FetchJSON(ctx, current.url+"/v1/status", &status); err != nil {
+			return err
+		}
+		return r.runOracle(ctx, "accept-data-loss", "--home", current.home, "--committee", status.CommitteeHash)
+	})
 }
 
 // approveRotation needs no file from another host: the same change and expiry give the same proposal everywhere.

@@ -15,6 +15,7 @@ import (
 
 type nodeStatus struct {
 	NetworkID       string `json:"network_id"`
+	CommitteeHash   string `json:"committee_hash"`
 	LatestRound     int64  `json:"latest_round"`
 	ConnectedWeight int64  `json:"connected_weight"`
 }

@@ -71,7 +71,9 @@ func (r *runner) forgeNextRound(ctx context.Context, current *node) (*chain.Roun
 		return nil, err
 	}
 	header := &round.Header
-	header.PreviousRound, header.PreviousHash = header.Round, header.Hash()
+	header.PreviousRound, header.PreviousHash, header.PreviousTimestampMs = header.Round, header.Hash(), header.TimestampMs
+	round.Frontier = round.Frontier.Append(header.HistorySize(), header.ParentLeaf())
+	header.HistoryRoot = round.Frontier.Root()
 	header.Round++
 	header.Height += 2
 	header.TimestampMs++

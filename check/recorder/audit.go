@@ -71,13 +71,13 @@ func (r *recorder) getFromGateways(ctx context.Context, event record.Event) *rec
 	}
 }
 
-// readFinalState records the node's status, evidence and every round that it holds.
+// readFinalState records the node's status, evidence and every round that it holds. proof=true includes uncertified bases.
 func (r *recorder) readFinalState(ctx context.Context, node record.Node) {
 	r.get(ctx, readTimeout, node, record.Event{Kind: record.Status, Path: "/v1/status"})
 	r.get(ctx, bulkTimeout, node, record.Event{Kind: record.Evidence, Path: "/v1/evidence"})
 	for lastRound, failureCount := int64(0), 0; failureCount < historyAttempts; {
 		event := record.Event{Kind: record.History, Round: lastRound,
-			Path: fmt.Sprintf("/v1/rounds?from=%d&limit=%d", lastRound+1, historyPageRounds)}
+			Path: fmt.Sprintf("/v1/rounds?from=%d&limit=%d&proof=true", lastRound+1, historyPageRounds)}
 		body := r.fetch(ctx, bulkTimeout, node, &event)
 		var page struct{ Rounds []json.RawMessage }
 		if event.StatusCode != http.StatusOK || json.Unmarshal(body, &page) != nil {

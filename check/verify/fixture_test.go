@@ -21,8 +21,8 @@ const (
 	truePrice   = proof.Price(1 + 20*90_000_000)
 	roundCount  = 14
 	clockStepMs = 1200
-	// Members a to d approve in approvalRound that e replaces d.
-	approvalRound = 10
+	// Members a to d approve in approvalRound, and again in handoverRound, that e replaces d.
+	approvalRound, handoverRound = 10, 12
 	// Only round 1 has format 1. The committee restarts at restartRound, from round 3.
 	restartRound = 6
 )
@@ -229,7 +229,7 @@ func buildReveal(scope proof.Scope, index int, member proof.Member, round int64,
 	reveal := proof.Reveal{MemberIndex: index, Salt: deriveSalt(member.Name, round),
 		SampledAtMs: getTime(round, 0), Prices: []proof.Price{truePrice + proof.Price(index)}}
 	switch round {
-	case approvalRound:
+	case approvalRound, handoverRound:
 		reveal.Approvals = []proof.Hash{nextCommittee.ComputeHash()}
 	case roundCount:
 		reveal.Prices[0] = 0

@@ -202,6 +202,18 @@ var mutatedRecords = []struct {
 			WithBounds(proof.Bounds{}))},
 	{promise: "validity", name: "uncertain estimate above all reveals",
 		defects: editResult(2, proof.Result{Estimate: truePrice + 4, Reason: "too_uncertain"})},
+	{promise: "median", name: "handover without a second approval", defects: defects{
+		editReveal: func(round int64, reveal *proof.Reveal) {
+			if round == handoverRound {
+				reveal.Approvals = nil
+			}
+		},
+		editHeader: func(header *proof.Header) {
+			if header.Round == handoverRound {
+				header.NextCommitteeHash = buildCommittee(header.CommitteeHash, "a", "b", "c", "e").ComputeHash()
+			}
+		},
+	}},
 	{promise: "bounds", name: "bounds 60 bps off", mutate: func(f *fixture) { replaceText(f.find(record.Truth, 2), "100", "99.4") }},
 	{promise: "order", name: "stream omits a round", mutate: func(f *fixture) { f.find(record.Stream, 3).Round = 1 }},
 	{promise: "order", name: "stream repeats a round", mutate: func(f *fixture) { f.find(record.Stream, 3).Round = 3 }},

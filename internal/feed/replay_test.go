@@ -353,7 +353,7 @@ func (r depegReplay) measure(t *testing.T, start, end time.Time) *depegResult {
 	time.Sleep(time.Until(start.Add(period / 2)))
 	f := r.startFeed(t, period)
 	book, err := engine.GenerateBook(engine.BookConfig{
-		Seed: 1, AccountCount: 20_000, PairZipf: 1.1, Pairs: depegPairs, OpeningPrices: r.listTruths(t),
+		Seed: 1, AccountCount: 20_000, PairZipf: 1.1, Pairs: depegPairs, OpeningPrices: convertToFloats(r.listTruths(t)),
 	})
 	require.NoError(t, err)
 
@@ -366,7 +366,8 @@ func (r depegReplay) measure(t *testing.T, start, end time.Time) *depegResult {
 			result.pairs[index].addResultIfSafe(prices[index], truth.Float64(), truth.Float64(),
 				func() bool { return r.hasSafePrice(index) })
 			r.listConvertedBooks(index).requireSafeOrUnpriced(t, prices[index])
-			round.Prices = append(round.Prices, prices[index].Value())
+			price := prices[index].Value().Float64()
+			round.Quotes = append(round.Quotes, engine.Quote{Estimate: price, Lower: price, Upper: price})
 		}
 		if usdc := truths[1].Float64(); usdc < 0.995 {
 			result.depegged.addResultIfSafe(prices[1], usdc, usdc, func() bool { return r.hasSafePrice(1) })
@@ -377,7 +378,7 @@ func (r depegReplay) measure(t *testing.T, start, end time.Time) *depegResult {
 
 		liquidations, err := book.Remargin(round)
 		require.NoError(t, err)
-		count, _ := book.Audit(round, liquidations, 50, truths)
+		count, _ := book.Audit(liquidations.Liquidated, 50, convertToFloats(truths))
 		result.wrongfulCount += count
 	}
 	return result
@@ -440,4 +441,11 @@ func TestReplayOfTheStreamRecordings(t *testing.T) {
 			})
 		})
 	}
+}
+
+func convertToFloats(prices []chain.Decimal) (values []float64) {
+	for _, price := range prices {
+		values = append(values, price.Float64())
+	}
+	return values
 }

@@ -40,9 +40,9 @@ func (c *checker) auditLiquidations() error {
 	for _, remargin := range c.Remargins {
 		if remargin.Error != "" {
 			c.addFailure("the liquidation engine stopped: %s", remargin.Error)
-			continue
+		} else if remargin.Round <= uint64(c.plan.Rounds) {
+			remargins[remargin.Round], durationsMs = remargin, append(durationsMs, toMs(remargin.Duration))
 		}
-		remargins[remargin.Round], durationsMs = remargin, append(durationsMs, toMs(remargin.Duration))
 	}
 	if c.report.RemarginMs = summarize(durationsMs); len(remargins) == 0 {
 		c.addFailure("the liquidation engine used no round")
