@@ -156,7 +156,7 @@ func (v *vectorFile) addBounds() {
 	v.Bounds = []boundsVector{
 		{p("100"), chain.Bounds{}, p("100"), p("100"), 0},
 		{p("100"), chain.Bounds{Lower: 50, Upper: 50, Age: 120}, p("99.502487"), p("100.5"), 120_000},
-		{p("9.9999999"), chain.Bounds{Lower: 1, Upper: 1, Age: 180}, p("9.9989999"), p("10.001"), 240_000},
+		{p("9.9999999"), chain.Bounds{Lower: 1, Upper: 1, Age: 180}, p("9.999"), p("10.001"), 240_000},
 		{p("104321.57"), chain.Bounds{Lower: 150, Upper: 180, Age: 216}, p("102276.04"), p("109537.65"), 600_000},
 		{p("1"), chain.Bounds{Lower: 254, Upper: 254, Age: 254}, p("0.058823529"), p("17"), 86_400_000},
 		{p("1"), chain.Bounds{Lower: 239, Upper: chain.Unbounded, Age: 231}, p("0.5"), none, 3_600_000},
