@@ -22,7 +22,7 @@ var survivorList string
 // mutatedPatterns select the code that decides what is signed or accepted.
 var mutatedPatterns = []string{
 	"internal/protocol/signing/*.go", "internal/protocol/consensus/*.go", "internal/protocol/pool/*.go",
-	"internal/protocol/recovery/*.go", "internal/protocol/blocksync/verification/*.go",
+	"internal/protocol/restart/*.go", "internal/protocol/blocksync/verification/*.go",
 	"chain/committee.go", "chain/evidence.go", "chain/fork.go", "chain/header.go", "chain/merkle.go", "chain/results.go", "chain/reveal.go",
 	"chain/round.go", "chain/seal.go", "chain/tip.go", "chain/transcript.go", "chain/verifier.go", "chain/vote.go",
 }

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/protocol/recovery"
+	"github.com/pico-markets/oracle/internal/protocol/signing"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/store/wal"
@@ -18,7 +18,7 @@ import (
 
 // createInitialLog writes the log which states that key has never voted. It replaces the initial log of another key.
 func createInitialLog(dataDirectory string, key chain.MemberKey) error {
-	record, err := proto.Marshal(recovery.NewInitialRecord(key))
+	record, err := proto.Marshal(signing.NewInitialRecord(key))
 	if err != nil {
 		return err
 	}

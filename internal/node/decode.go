@@ -34,7 +34,7 @@ func decodeMessage(payload []byte) (*wire.Message, error) {
 // Most messages of a round are, and proto.Unmarshal decodes their oneof through reflection (journal/cpu.md).
 func decodeFrequentMessage(payload []byte) *wire.Message {
 	outer := fieldReader(payload)
-	message := &wire.Message{Height: outer.readInteger(1)}
+	message := &wire.Message{Height: outer.readInteger(1), Incarnation: outer.readInteger(24)}
 	number, _, _ := protowire.ConsumeTag(outer)
 	body := fieldReader(outer.readBytes(number))
 	if body == nil || len(outer) > 0 {

@@ -140,7 +140,7 @@ func (d *driver) performOutput(output *replica.Output) error {
 	}
 	if d.status.isDuplicate() {
 		output.Messages = slices.DeleteFunc(output.Messages, func(envelope replica.Envelope) bool {
-			return !isHistoryRequest(envelope.Message)
+			return !envelope.Message.ExpectsLargeReply()
 		})
 	}
 	d.exemptReplies(output)
@@ -169,21 +169,12 @@ func (d *driver) performOutput(output *replica.Output) error {
 // request with a false height, so that one is exempt only after verified progress.
 func (d *driver) exemptReplies(output *replica.Output) {
 	for _, envelope := range output.Messages {
-		if isHistoryRequest(envelope.Message) && (envelope.Message.GetSyncRequest() == nil || len(output.Rounds) > 0) {
+		if envelope.Message.ExpectsLargeReply() && (envelope.Message.GetSyncRequest() == nil || len(output.Rounds) > 0) {
 			for _, peer := range envelope.To {
 				d.network.ExemptReply(peer)
 			}
 		}
 	}
-}
-
-// isHistoryRequest reports whether message asks for rounds or a committee. Only those replies exceed the size of a proposal.
-func isHistoryRequest(message *wire.Message) bool {
-	switch message.GetBody().(type) {
-	case *wire.Message_SyncRequest, *wire.Message_CommitteeRequest:
-		return true
-	}
-	return false
 }
 
 func (d *driver) storeRounds(output *replica.Output) error {
@@ -249,7 +240,7 @@ func sendEnvelopes(network *p2p.Network, envelopes ...replica.Envelope) error {
 			return fmt.Errorf("encode a peer message: %w", err)
 		}
 		messages[index] = p2p.Message{To: envelope.To, Payload: payload, IsBulk: envelope.Message.IsBulk(),
-			ExpectsLargeReply: isHistoryRequest(envelope.Message)}
+			ExpectsLargeReply: envelope.Message.ExpectsLargeReply()}
 	}
 	network.Send(messages...)
 	return nil

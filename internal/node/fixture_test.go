@@ -250,3 +250,5 @@ func mustMarshal(t testing.TB, message proto.Message) []byte {
 	require.NoError(t, err)
 	return data
 }
+
+func (m *scriptedMachine) AcceptDataLoss(chain.Hash) {}

@@ -35,7 +35,7 @@ func (r *receiver) SetRoundTrip(peer chain.MemberKey, roundTrip time.Duration) {
 func (r *receiver) Receive(peer chain.MemberKey, payload []byte) {
 	r.monitor.observeMessage(peer)
 	switch message, err := decodeMessage(payload); {
-	case err != nil, len(payload) > maxUnrequestedBytes && !isHistoryReply(message):
+	case err != nil, len(payload) > maxUnrequestedBytes && !message.IsLargeReply():
 		r.metrics.countDrop(wire.DropMalformed)
 	case !message.GetSyncResponse().GetIsRepair():
 		r.repairer.observeResponse(peer, message.GetSyncResponse())
@@ -44,8 +44,4 @@ func (r *receiver) Receive(peer chain.MemberKey, payload []byte) {
 	case !r.repairer.offerResponse(peer, message.GetSyncResponse()):
 		r.metrics.countDrop(wire.DropUnsolicited)
 	}
-}
-
-func isHistoryReply(message *wire.Message) bool {
-	return message.GetSyncResponse() != nil || message.GetCommittee() != nil
 }

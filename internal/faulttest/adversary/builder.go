@@ -19,6 +19,7 @@ type builder struct {
 	trigger                       *trigger
 	sender, recipient, repetition int
 
+	message     *wire.Message
 	messageType string
 	// height is the message's, or the recipient's if the chain has not reached that. tip and known belong to it.
 	height uint64
@@ -40,11 +41,12 @@ func (b *builder) buildMessage() *wire.Message {
 		message = proto.CloneOf(b.trigger.message)
 		b.messageType = b.trigger.messageType
 	}
+	b.message = message
 	b.setHeight(b.nodes[b.recipient].height)
 	for _, f := range envelopeFields {
 		b.fillField(message.ProtoReflect(), f, isCopy)
-		b.setHeight(message.Height)
 	}
+	b.setHeight(message.Height)
 	if body := fieldsByPath[b.messageType]; body != nil {
 		b.fillField(message.ProtoReflect(), body, isCopy)
 	}
@@ -162,7 +164,11 @@ func (b *builder) signVote(node int, vote chain.Vote) chain.Share {
 	if !b.isFaulty[node] {
 		return chain.Share{1}
 	}
-	return b.GetSigner(node).SignShare(vote.Message(b.tip.Scope(), b.height))
+	scope, height := b.tip.Scope(), b.height
+	if restart := b.message.GetRestart(); restart != nil {
+		scope.Incarnation, height = restart.Incarnation, chain.RestartHeight
+	}
+	return b.GetSigner(node).SignShare(vote.Message(scope, height))
 }
 
 func (b *builder) findMember(node int) int { return b.tip.Committee.FindMember(sim.NewMemberKey(node)) }

@@ -61,6 +61,9 @@ var (
 		newConstant("several", uint64(16)), newConstant("many", uint64(300))}}
 	nonceRole = role{choices: []choice{{"recipient", func(b *builder) any { return b.nodes[b.recipient].nonce }}}}
 
+	incarnationRole = role{choices: newOffsets(func(b *builder) uint64 { return b.nodes[b.recipient].incarnation },
+		[]string{"recipient", "next", "previous"}, 0, 1, -1)}
+
 	heightRole = role{choices: append(newOffsets((*builder).getMatchingHeight,
 		[]string{"matching", "next", "previous", "two_ahead", "two_behind", "far"}, 0, 1, -1, 2, -2, 1000),
 		choice{"recipient", func(b *builder) any { return b.nodes[b.recipient].height }},

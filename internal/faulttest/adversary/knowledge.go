@@ -17,12 +17,14 @@ const recentCount = 64
 type knowledge struct {
 	nodes   []nodeKnowledge
 	heights map[uint64]*heightKnowledge
+	// incarnation is that of heights.
+	incarnation uint64
 	// recent is indexed by message type.
 	recent map[string][]*wire.Message
 }
 
 type nodeKnowledge struct {
-	height, nonce uint64
+	height, incarnation, nonce uint64
 	// latest is indexed by message type.
 	latest map[string]*wire.Message
 }
@@ -77,12 +79,21 @@ func (k *knowledge) learnMessage(from int, t *trigger) {
 	recent := k.recent[t.messageType]
 	k.recent[t.messageType] = append(recent[len(recent)/recentCount:], message)
 	node.latest[t.messageType] = message
+	// A restart repeats heights, and voids what was signed there.
+	if message.Incarnation > k.incarnation {
+		k.incarnation = message.Incarnation
+		clear(k.heights)
+	}
+	node.incarnation = max(node.incarnation, message.Incarnation)
 	node.height = max(node.height, message.Height)
 	if message.GetStatus() != nil {
 		node.height = message.Height
 	}
-	if nonce := message.GetRecoveryRequest(); nonce != 0 {
+	if nonce := message.GetFenceRequest(); nonce != 0 {
 		node.nonce = nonce
+	}
+	if message.Incarnation != k.incarnation {
+		return
 	}
 	h := k.getHeight(message.Height)
 	if entry := message.GetEntry(); entry != nil {

@@ -86,11 +86,13 @@ func findRole(descriptor protoreflect.FieldDescriptor) role {
 		return byteRoles[name]
 	case name == "height":
 		return heightRole
+	case name == "incarnation" && descriptor.Parent().Name() == "Message":
+		return incarnationRole
 	case name == "kind":
 		return kindRole
 	case strings.HasSuffix(name, "view"):
 		return viewRole
-	case name == "tick" || strings.HasSuffix(name, "round"):
+	case slices.ContainsFunc(roundSuffixes, func(suffix string) bool { return strings.HasSuffix(name, suffix) }):
 		return roundRole
 	case strings.HasSuffix(name, "_ms"):
 		return timeRole
@@ -101,13 +103,16 @@ func findRole(descriptor protoreflect.FieldDescriptor) role {
 	}
 }
 
+// roundSuffixes end the names of the fields that hold a round number.
+var roundSuffixes = []string{"tick", "round", "fence", "restart", "bound", "horizon", "incarnation"}
+
 var byteRoles = map[string]role{
-	"entry": entryRole, "commit": entryRole, "entries": entriesRole, "fingerprints": fingerprintsRole, "subscriptions": subscriptionsRole,
-	"hash": hashRole, "block_hash": hashRole, "seal_hash": hashRole, "round_hash": hashRole,
-	"members": bitmapRole, "entry_request": bitmapRole, "state_request": bitmapRole,
+	"entry": entryRole, "entries": entriesRole, "fingerprints": fingerprintsRole, "subscriptions": subscriptionsRole,
+	"hash": hashRole, "block_hash": hashRole, "incarnation_request": hashRole, "base_certificate_request": hashRole,
+	"members": bitmapRole, "entry_request": bitmapRole, "state_request": bitmapRole, "held_reveals": bitmapRole,
 	"share": shareRole, "shares": sharesRole, "signers": signersRole, "signature": signatureRole,
-	"committee": committeeRole, "committees": committeeRole, "committee_request": committeeHashRole,
-	"round": publishedRoundRole, "transcript": transcriptRole,
+	"committee": committeeRole, "committees": committeeRole, "committee_request": committeeHashRole, "committee_hash": committeeHashRole,
+	"round": publishedRoundRole, "base": publishedRoundRole, "successor": publishedRoundRole, "transcript": transcriptRole,
 }
 
 func (f *field) findChoice(name string) *choice {

@@ -73,7 +73,7 @@ func (m *machine) newFloodMessages(height uint64) []*wire.Message {
 		{Height: height, Body: &wire.Message_EntryRequest{EntryRequest: everyone}},
 		{Height: 1, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}},
 		{Height: height, Body: &wire.Message_CommitteeRequest{CommitteeRequest: committeeHash[:]}},
-		{Height: height, Body: &wire.Message_RecoveryRequest{RecoveryRequest: m.random.Uint64()}},
+		{Height: height, Body: &wire.Message_FenceRequest{FenceRequest: m.random.Uint64()}},
 		// Well-formed messages that cost memory or a signature check.
 		{Height: height, Body: &wire.Message_Vote{Vote: &wire.Vote{Kind: uint32(chain.Nullify), View: randomView, Share: m.drawBytes(96)}}},
 		{Height: height, Body: &wire.Message_Certificate{Certificate: &wire.Certificate{Kind: uint32(chain.Finalize), View: randomView,

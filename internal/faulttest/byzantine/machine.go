@@ -81,7 +81,7 @@ func (m *machine) Receive(now replica.Instant, peer chain.MemberKey, message *wi
 		m.rememberMessage(message)
 	}
 	r := m.findRound(message.GetHeight())
-	if r == nil || r.self < 0 {
+	if r == nil || r.self < 0 || message.Incarnation != r.tip.Incarnation {
 		return
 	}
 	if m.isWithholding(r) && wire.IsSealHeight(message.Height) {
@@ -116,6 +116,7 @@ func (m *machine) Advance(now replica.Instant) *replica.Output {
 		output.SyncJobs = nil
 	}
 	output.WakeAt = min(output.WakeAt, m.sendDelayed(), m.floodPeers(), m.impersonateMembers())
+	m.nameIncarnation(output.Messages)
 	output.Messages = m.outbox
 	m.outbox = nil
 	return &output
@@ -130,8 +131,12 @@ func (m *machine) rewriteEnvelope(envelope replica.Envelope) {
 		m.rewriteStatus(to, newPassiveStatus(message))
 	case message.GetStatus() != nil:
 		m.rewriteStatus(to, message)
-	case message.GetRecoveryResponse() != nil:
-		m.rewriteRecoveryResponse(to, message)
+	case message.GetFenceAnswer() != nil:
+		m.rewriteFenceAnswer(to, message)
+	case message.GetRestart() != nil:
+		m.rewriteRestartMessage(to, message)
+	case message.Incarnation != m.current.tip.Incarnation:
+		m.sendMessage(to, message)
 	case m.isWithholding(r) && wire.IsSealHeight(message.Height):
 		m.withholdMessage(r, to, message)
 	case message.GetCertificate() != nil:

@@ -16,6 +16,7 @@ type Behavior string
 
 // The behaviors. SilentLeader, SlowLeader and Censor also send the member's entry late and to only
 // some peers, because no view has a leader until view 0 fails.
+// Equivocate, Censor, LieSync, SilentLeader and BadSignature also apply to the messages of a restart.
 const (
 	// Skew reports the true price shifted by Plan.SkewBps.
 	Skew Behavior = "skew"
@@ -49,9 +50,9 @@ const (
 	WithholdCertificates Behavior = "withhold_certificates"
 	// BadSignature sends commits, votes and certificates that do not verify.
 	BadSignature Behavior = "bad_signature"
-	// LieClock sends false ticks, wall times, commit rounds and sampling times.
+	// LieClock sends false ticks, wall times, commit rounds and sampling times, and requests needless restarts.
 	LieClock Behavior = "lie_clock"
-	// LieSync claims false heights and serves forged rounds.
+	// LieSync claims false heights, fences and ballots, and serves forged rounds.
 	LieSync Behavior = "lie_sync"
 	// Flood sends valid, replayed and malformed messages at Plan.FloodRate.
 	Flood Behavior = "flood"

@@ -61,6 +61,7 @@ func (m *machine) getCommittee(hash chain.Hash) *chain.Committee {
 // startRound starts the round after m.lastPublished.
 func (m *machine) startRound() {
 	tip := m.buildTip(m.lastPublished)
+	tip.Incarnation = m.Status().Incarnation
 	r := &round{tip: tip, self: tip.Committee.FindMember(m.key), victim: -1}
 	r.withholding = withholding{shares: map[chain.Vote]map[int]chain.Share{}, nominees: map[uint32]int{}}
 	for index := range r.heights {
@@ -83,8 +84,14 @@ func (m *machine) trackOutput(output *replica.Output) {
 	for _, committee := range output.Committees {
 		m.committees[committee.Hash()] = committee
 	}
+	if output.Truncation != nil {
+		m.lastPublished, _ = m.node.History.RoundAtHeight(output.Truncation.Height) // Height 0 gives nil.
+	}
 	if count := len(output.Rounds); count > 0 {
 		m.lastPublished = output.Rounds[count-1].Round
+	}
+	isRestarted := slices.ContainsFunc(output.Events, func(event replica.Event) bool { return event.Kind == replica.EventIncarnation })
+	if isRestarted || output.Truncation != nil || len(output.Rounds) > 0 {
 		m.startRound()
 	}
 	m.trackRecords(output.Records)
@@ -92,6 +99,9 @@ func (m *machine) trackOutput(output *replica.Output) {
 
 func (m *machine) trackRecords(records []*wire.Record) {
 	for _, record := range records {
+		if start := record.GetStart(); start != nil && start.Incarnation != m.current.tip.Incarnation {
+			return
+		}
 		r := m.findRound(record.Height)
 		if r == nil {
 			continue
@@ -99,7 +109,7 @@ func (m *machine) trackRecords(records []*wire.Record) {
 		state := &r.heights[record.Height%2]
 		switch body := record.Body.(type) {
 		case *wire.Record_OwnCommit:
-			r.report, _ = chain.DecodeReveal(body.OwnCommit.Reveal) // An adopted commit has no report.
+			r.report, _ = chain.DecodeReveal(body.OwnCommit.Reveal) // A report of format 1 gives nil.
 		case *wire.Record_Frozen:
 			state.frozen = body.Frozen.Members
 			state.entries = indexEntries(record.Height, body.Frozen.Entries)

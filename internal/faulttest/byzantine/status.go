@@ -28,6 +28,7 @@ func (m *machine) rewriteStatus(to []chain.MemberKey, message *wire.Message) {
 		// One round early is the false tick that could skip a round. A tick of 0 withholds the member's weight.
 		status.Tick = []uint64{status.Tick + 1, status.Tick + 1, status.Tick + 3, 0}[m.drawShared(status.Tick)%4]
 		status.WallTimeMs += m.drawClockError(height).Milliseconds()
+		forgeRestartRequest(status)
 		m.config.CountFiring(LieClock)
 	}
 	if m.hasBehavior(LieSync) {
@@ -44,17 +45,6 @@ func (m *machine) rewriteStatus(to []chain.MemberKey, message *wire.Message) {
 		}
 	}
 	m.sendMessage(to, message)
-}
-
-// rewriteRecoveryResponse claims an intact log at a false height, and hides the requester's votes.
-func (m *machine) rewriteRecoveryResponse(to []chain.MemberKey, message *wire.Message) {
-	if !m.hasBehavior(LieSync) {
-		m.sendMessage(to, message)
-		return
-	}
-	response := &wire.RecoveryResponse{Nonce: message.GetRecoveryResponse().Nonce}
-	m.sendFaulty(LieSync, to, &wire.Message{Height: m.drawFalseHeight(message.Height),
-		Body: &wire.Message_RecoveryResponse{RecoveryResponse: response}})
 }
 
 // serveForgedRound answers with a round that correctly extends the requester's chain and has

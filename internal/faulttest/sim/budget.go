@@ -41,6 +41,8 @@ func (f *Fault) findEnd(period time.Duration) (end time.Duration, isDisturbing b
 	switch effect := f.Effect.(type) {
 	case Approve, Inject, SwapTwins:
 		return 0, false
+	case AcceptDataLoss, Restore:
+		return f.At + restartDelay, true
 	case Disconnect:
 		return f.At + time.Second, true
 	case Crash:
@@ -69,20 +71,6 @@ func (s *simulation) isDisturbed(n *node, start time.Duration) bool {
 		return isDisturbing && fault.At <= s.now && end >= start && slices.Contains(fault.Nodes, n.id)
 	})
 }
-
-// isSittingOut reports whether n may still refuse to vote at height, because it has lost votes.
-// It sits out the height at which a quorum has answered it, and the next.
-func (n *node) isSittingOut(height uint64) bool {
-	if n.votingHeight == unknownHeight && n.machine != nil {
-		if status := n.machine.Status(); status.IsRecovered {
-			n.votingHeight = max(status.Height, n.lostVotesHeight) + 2
-		}
-	}
-	return height < n.votingHeight
-}
-
-// isStillSittingOut uses the node's own height, because faulty members may have published a round among themselves.
-func (n *node) isStillSittingOut() bool { return n.isSittingOut(n.disk.LatestHeight() + 1) }
 
 // noteClockStep is called at the start and at the end of a step of n's clock. Clocks that are ahead at
 // about the same time can start rounds early, if they reach a third of the weight with the faulty members.

@@ -12,7 +12,7 @@ import (
 func newIdleSimulation(t *testing.T) *simulation {
 	s, err := newSimulation(NewConfig(4))
 	require.NoError(t, err)
-	s.openRound(s.genesis.Header())
+	s.openRound(s.genesis.Tip())
 	return s
 }
 
@@ -26,7 +26,7 @@ func TestThirdCrowdedOutRoundOfAWindowIsAViolation(t *testing.T) {
 
 func TestThirdFailedViewOfAnHonestLeaderIsAViolation(t *testing.T) {
 	s := newIdleSimulation(t)
-	state := s.heights[1]
+	state := s.head.seal
 	state.finalView = 7
 	check := func() { s.checkHonestLeaders(&chain.Header{Height: 2}, s.nodes[:3]) }
 

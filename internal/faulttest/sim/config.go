@@ -51,7 +51,11 @@ type Config struct {
 	Twins []int
 	// StopsRetired stops each node for good once it reports that it is retired.
 	StopsRetired bool
-	Faults       []Fault
+	// CallsOperators restores rounds and accepts the loss of data after the last fault, if the quorum needs that.
+	CallsOperators bool
+	// AllowsLossAcrossHandovers lets a third forget a handover, which is safe only if a node that knows of it is reachable.
+	AllowsLossAcrossHandovers bool
+	Faults                    []Fault
 
 	// Intercept, if not nil, returns an additional delay for a packet, or Drop.
 	Intercept func(packet Packet) time.Duration

@@ -41,17 +41,16 @@ func (c *Control) Schedule(at time.Duration, run func()) { c.s.schedule(at, run)
 // Result returns the public record so far: the genesis, the committee documents and the published rounds.
 func (c *Control) Result() *Result { return c.s.result }
 
-// FindTip returns the state that height builds on, or nil if its parent is not published.
+// FindTip returns the state that height builds on in the newest chain, or nil if its parent is not published.
 func (c *Control) FindTip(height uint64) *chain.Tip {
-	if height == 0 || height >= uint64(len(c.s.heights)) {
+	switch index := (height - 1) / 2; {
+	case height == 0 || height > c.s.head.height:
 		return nil
+	case index < uint64(len(c.s.result.Rounds)):
+		return c.s.getHeaderState(&c.s.result.Rounds[index].Round.Header).tip
+	default:
+		return c.s.head.tip
 	}
-	parentHeight := (height - 1) / 2 * 2
-	if parentHeight == 0 {
-		return new(c.s.genesis.Tip())
-	}
-	parent := c.s.result.Rounds[parentHeight/2-1].Round
-	return new(chain.NewTip(c.s.genesis, parent, c.s.heights[parentHeight].committee, c.s.heights[height].committee))
 }
 
 // GetTruePrices returns the market's present prices.

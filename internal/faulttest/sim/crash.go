@@ -22,12 +22,11 @@ const (
 // DiskFault is what happens to the disk of a crashed node.
 type DiskFault int
 
-// The disk faults. A node knows of each but DiskRolledBack, so they are crashes, and any number of nodes may have them.
+// The disk faults. Any number of nodes may have them, as far as admitForgetting allows.
 const (
 	DiskIntact DiskFault = iota
 	DiskWiped
-	// DiskRolledBack restores the state at the fault's start, so it needs a Trigger or a Delay. The node
-	// counts as faulty, and the fault is skipped if that would make a third of the weight faulty.
+	// DiskRolledBack restores the state at the fault's start, so it needs a Trigger or a Delay.
 	DiskRolledBack
 	// DiskLogLost keeps the stored rounds.
 	DiskLogLost
@@ -137,50 +136,12 @@ func (c Crash) apply(s *simulation, nodes []*node, duration time.Duration) {
 		s.lastDisturbance = max(s.lastDisturbance, s.now)
 		n.downCount++
 		s.stopNode(n, c.IsSilent)
-		if c.Disk != DiskIntact && (c.Disk != DiskRolledBack || s.admitRollback(n)) {
-			n.lostVotesHeight = s.findNewestHeight()
-			n.votingHeight = unknownHeight
-			s.tracef(n, "has disk fault %d", c.Disk)
-			s.result.DiskFaultCount++
-			switch c.Disk {
-			case DiskWiped:
-				n.disk = disk{isLogLost: true}
-			case DiskRolledBack:
-				n.disk = snapshots[n]
-			case DiskLogLost:
-				n.disk.log = nil
-				n.disk.isLogLost = true
-			case DiskHistoryTruncated:
-				n.disk.rounds = n.disk.rounds[:s.random.IntN(len(n.disk.rounds)+1)]
-			}
-		}
+		s.applyDiskFault(n, c.Disk, snapshots[n])
 		s.undoAfter(duration, func() {
 			n.downCount--
 			s.startNode(n)
 		})
 	})
-}
-
-// admitRollback counts n as faulty at the two newest heights, and reports true, unless that would
-// break the assumption that less than a third of a committee is faulty.
-func (s *simulation) admitRollback(n *node) bool {
-	// A node stays faulty until it has caught up: its answers to a recovering peer are too old.
-	if !s.isWithinBudget(func(other *node) bool {
-		return other == n || other.isByzantine || s.isStoppedForever(other.id) ||
-			other.isRolledBack && other.disk.LatestHeight() <= other.lostVotesHeight
-	}) {
-		return false
-	}
-	n.isRolledBack = true
-	newestHeight := s.findNewestHeight()
-	for height := max(newestHeight, 2) - 1; height <= newestHeight; height++ {
-		state := s.heights[height]
-		state.isFaulty[n.id] = true
-		for _, vote := range slices.Concat(state.votes...) {
-			s.checkFinality(height, vote)
-		}
-	}
-	return true
 }
 
 // Pause suspends the nodes. Their connections stay open and their inputs queue up, within a limit.

@@ -26,7 +26,7 @@ func checkUnpricedRoundsAreTimely(t *testing.T, clockLag time.Duration, absentCo
 		if isCommitOf(from, message) {
 			return slices.Contains(s.faulty[absentCount:], from)
 		}
-		return message.GetStatus() != nil || message.GetRecoveryRequest() != 0
+		return message.GetStatus() != nil || message.GetFenceRequest() != 0
 	}
 
 	result := runAttack(t, config)

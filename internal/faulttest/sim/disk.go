@@ -59,6 +59,16 @@ func (d *disk) takeSnapshot() disk {
 	return disk{slices.Clone(d.committees), slices.Clone(d.rounds), slices.Clone(d.log), d.isLogLost}
 }
 
+// getLogStart returns the start record that counts, or nil.
+func (d *disk) getLogStart() *wire.LogStart {
+	for _, record := range slices.Backward(d.log) {
+		if start := record.GetStart(); start != nil {
+			return start
+		}
+	}
+	return nil
+}
+
 // hasRecord reports whether the log holds a record of height that satisfies isMatch.
 func (d *disk) hasRecord(height uint64, isMatch func(record *wire.Record) bool) bool {
 	for _, record := range slices.Backward(d.log) {

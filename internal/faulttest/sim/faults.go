@@ -185,7 +185,7 @@ func (r Reorder) apply(s *simulation, nodes []*node, duration time.Duration) {
 		case ClassCommit, ClassReveal, ClassProposal:
 			sender = packet.From
 		}
-		if r.HoldsFinalization && class == ClassFinalize {
+		if r.HoldsFinalization && (class == ClassFinalize || class == ClassRestartFinalize) {
 			return endsAt - s.now, 1
 		}
 		draw := mixValues(salt, packet.Message.Height<<32|uint64(packet.View), uint64(class)<<32|uint64(sender<<16|packet.To))
@@ -202,12 +202,16 @@ type ClockStep struct{ Min, Max time.Duration }
 func (c ClockStep) apply(s *simulation, nodes []*node, duration time.Duration) {
 	for _, n := range nodes {
 		offset := c.Min + s.drawDuration(c.Max-c.Min)
+		s.noteStart(n)
 		n.wallOffset += offset
+		s.noteStart(n)
 		s.noteClockStep(n)
 		n.clockSuspectUntil = max(n.clockSuspectUntil, s.now+cmp.Or(duration, noWake/2)+2*s.config.Period)
 		s.undoAfter(duration, func() {
 			s.noteClockStep(n)
+			s.noteStart(n)
 			n.wallOffset -= offset
+			s.noteStart(n)
 		})
 	}
 }

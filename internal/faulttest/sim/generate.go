@@ -34,7 +34,7 @@ type generator struct {
 
 // Generate returns the random configuration of seed. A memberCount of 0 draws the size from SizeClasses.
 func Generate(seed uint64, memberCount int) Config {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), config: Config{Seed: seed}}
+	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), config: Config{Seed: seed, CallsOperators: true}}
 	if drawnCount := g.drawMemberCount(); memberCount == 0 {
 		memberCount = drawnCount
 	}
@@ -228,7 +228,7 @@ func (g *generator) drawFaultDuration() time.Duration {
 func (g *generator) drawTrigger() Trigger {
 	trigger := Trigger{IsShared: g.drawChance(0.4), AfterPublication: g.drawChance(0.15),
 		After: drawOne(g, 0, 0, ClassCommit, ClassReveal, ClassReveal, ClassFrozen, ClassProposal,
-			ClassNotarize, ClassNullify, ClassFinalize, ClassRecovery)}
+			ClassNotarize, ClassNullify, ClassFinalize, ClassFence, ClassRestart, ClassRestartFinalize)}
 	if g.drawChance(0.2) {
 		trigger.Delay = g.drawFaultDuration()
 	}

@@ -30,7 +30,7 @@ func (h *heightState) noteLeader(view uint32, node int, hasProposed bool) {
 // checkHonestLeaders bounds the views of both heights of a round in which one of nodes proposed undisputed, and that decided nothing.
 func (s *simulation) checkHonestLeaders(header *chain.Header, nodes []*node) {
 	for height := header.Height - 1; height <= header.Height; height++ {
-		state := s.heights[height]
+		state := s.heights[heightKey{header.Incarnation, height}]
 		failedViews := slices.DeleteFunc(slices.Sorted(maps.Keys(state.leaders)), func(view uint32) bool {
 			leader := state.leaders[view]
 			return view >= state.finalView || !leader.hasProposed || leader.isDisputed || !slices.Contains(nodes, s.nodes[leader.node])

@@ -40,13 +40,17 @@ func (s *simulation) waitForStability() {
 	if len(s.config.Faults) == 0 {
 		firstRound = 1
 	}
+	firstRound = max(firstRound, s.resumeRound+1)
 	lastRound := max(s.config.Rounds, firstRound+deadlineRoundCount-1)
 	// Members that have lost votes must not help out, so the network may wait for its operators.
-	mayWait := slices.ContainsFunc(s.nodes, (*node).isStillSittingOut) &&
+	mayWait := !s.isDataLossAccepted && slices.ContainsFunc(s.nodes, (*node).isStillSittingOut) &&
 		!s.isWithinBudget(func(n *node) bool { return n.isByzantine || s.isStoppedForever(n.id) || n.isStillSittingOut() })
 	switch {
 	case s.config.Liveness == LivenessNone:
 		s.schedule(s.config.GetSampleTime(s.config.Rounds+1), func() { s.isOver = true })
+	case mayWait && s.config.CallsOperators && !s.hasCalledOperators:
+		s.resumeByOperators()
+		s.waitForStability()
 	case mayWait || fastestClock > s.now+maxAwaitedRounds*s.config.Period:
 		s.schedule(s.now+(deadlineRoundCount+1)*s.config.Period, func() { s.isOver = true })
 	case s.config.Liveness == LivenessDeadlines:
@@ -98,7 +102,7 @@ func (n *node) isHealthy() bool { return !n.isByzantine && n.machine != nil && n
 // listHealthyNodes returns those that isEligible accepts. It leaves out a non-member that is
 // connected to no such member: it has nobody to learn the rounds and handovers from.
 func (s *simulation) listHealthyNodes(isEligible func(n *node) bool) []*node {
-	weights := s.heights[len(s.heights)-1].weights
+	weights := s.head.weights
 	healthy := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.isHealthy() || !isEligible(n) })
 	return slices.DeleteFunc(slices.Clone(healthy), func(n *node) bool {
 		return weights[n.id] == 0 && !slices.ContainsFunc(healthy, func(peer *node) bool {
@@ -150,8 +154,8 @@ func (s *simulation) monitorRound(round uint64) {
 	isTimely := func(n *node) bool { return !s.isDisturbed(n, start) }
 	s.schedule(s.findDeadline(round, s.listHealthyNodes(isTimely)), func() {
 		for _, n := range s.nodes {
-			// The heights of the round are among the last four.
-			if n.isStillSittingOut() || n.isSittingOut(max(uint64(len(s.heights)), 5)-4) {
+			// The round is the newest one, or in progress.
+			if n.isStillSittingOut() || n.lostRound != 0 && n.isSittingOut(s.head.tip.Header.PreviousRound+1) {
 				n.satOutAt = s.now
 			}
 		}
@@ -184,14 +188,14 @@ func (s *simulation) checkDeadline(round uint64, nodes []*node) {
 	}
 	s.result.CheckedRoundCount++
 	header := &published.Round.Header
-	voters := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.isSittingOut(header.Height - 1) })
+	voters := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.mayBeFenced(header) })
 	areLinksTimely := s.areLinksTimely(voters)
 	s.checkPricesArePresent(published.Round, voters, areLinksTimely)
 	if areLinksTimely {
 		s.checkHonestLeaders(header, voters)
 	}
 	for _, n := range voters {
-		if member := s.heights[header.Height].committee.FindMember(n.keys.key); areLinksTimely && member >= 0 &&
+		if member := s.getHeaderState(header).committee.FindMember(n.keys.key); areLinksTimely && member >= 0 &&
 			!header.Counted.Has(member) {
 			s.failf(InvariantInclusion, "round %d does not count the timely honest node %s", header.Round, n.name)
 		}
@@ -214,7 +218,7 @@ func (s *simulation) areLinksTimely(nodes []*node) bool {
 // checkPricesArePresent requires a price for each pair that a quorum among nodes could have priced.
 func (s *simulation) checkPricesArePresent(round *chain.Round, nodes []*node, areLinksTimely bool) {
 	header := &round.Header
-	state := s.heights[header.Height]
+	state := s.getHeaderState(header)
 	for pair, result := range round.Results {
 		var weight uint64
 		for _, n := range nodes {

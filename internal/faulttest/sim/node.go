@@ -17,9 +17,8 @@ const (
 	// priceNoise is the width of the honest quotes around the true price, in price codes.
 	priceNoise = 1000
 	// restartDelay is the time after which a supervisor restarts a node that stopped on a failed write.
-	restartDelay  = 2 * time.Second
-	unknownHeight = 1<<64 - 1
-	noWake        = time.Duration(1<<63 - 1)
+	restartDelay = 2 * time.Second
+	noWake       = time.Duration(1<<63 - 1)
 )
 
 // node is one process with its host. Twins have one id and two indexes.
@@ -60,13 +59,14 @@ type node struct {
 	// sampledWall is sampledAt on the node's wall clock.
 	sampledWall time.Time
 	trigger     *trigger
-	// lostVotesHeight is the highest height at which the node may have lost votes.
-	lostVotesHeight uint64
-	// isRolledBack means that the node cannot know of that loss.
-	isRolledBack bool
-	// votingHeight is the first height at which the node must vote again after a loss, or unknownHeight.
-	votingHeight uint64
-	// satOutAt is the latest deadline at which the node was below votingHeight.
+	// startCount counts starts and clock steps. highestHorizon is the highest round that the node could sign at one of them.
+	startCount     int
+	highestHorizon uint64
+	// lostRound is the highest stamp at which the node may know that it has lost votes or rounds.
+	lostRound uint64
+	// forgottenRound is the highest stamp at which it may have forgotten votes, and faultyRound that at which it may sign again.
+	forgottenRound, faultyRound uint64
+	// satOutAt is the latest deadline at which the chain had not passed lostRound.
 	satOutAt time.Duration
 	// Until clockSuspectUntil, peers may act on fastestClock, the highest reading of the stepped clock.
 	clockSuspectUntil, fastestClock time.Duration
@@ -129,6 +129,7 @@ func (s *simulation) startNode(n *node) {
 		return
 	}
 	s.tracef(n, "starts at height %d with %d log records, log lost: %t", n.disk.LatestHeight()+1, len(n.disk.log), n.disk.isLogLost)
+	s.noteStart(n)
 	// The monotonic clock restarts with the host.
 	n.monotonicOrigin = time.Second + s.drawDuration(time.Hour) - n.readElapsed(s.now)
 	var randomSeed [32]byte
@@ -240,17 +241,24 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 			return 0
 		}
 	}
+	s.noteRestartVotes(n, output)
 	s.appendRecords(n, output.PrecedingRecords)
 	if committees := output.Committees[:countPerformed(StepCommittees, len(output.Committees))]; len(committees) > 0 {
 		n.busyUntil += s.config.Costs.Sync
 		s.checkCommittees(n, committees)
 		n.disk.committees = append(n.disk.committees, committees...)
 	}
+	if output.Truncation != nil && interruptedStep != StepCommittees {
+		s.truncateDisk(n, output.Truncation.Height)
+	}
 	if rounds := output.Rounds[:countPerformed(StepRounds, len(output.Rounds))]; len(rounds) > 0 {
 		n.busyUntil += s.config.Costs.Sync
 		for _, published := range rounds {
 			n.disk.rounds = append(n.disk.rounds, s.checkPublication(n, published))
 		}
+	}
+	for index := 0; index < len(output.Certificates) && (interruptedStep == StepNone || interruptedStep > StepRounds); index++ {
+		s.storeCertificate(n, &output.Certificates[index])
 	}
 	records := output.Records[:countPerformed(StepRecords, len(output.Records))]
 	if output.ResetLog {
@@ -293,6 +301,9 @@ func (s *simulation) appendRecords(n *node, records []*wire.Record) {
 	if len(records) > 0 {
 		n.busyUntil += s.config.Costs.Sync
 		n.disk.log = append(n.disk.log, records...)
+		for _, record := range records {
+			s.noteLogStart(n, record)
+		}
 		s.checkRecords(n, records)
 	}
 }

@@ -22,8 +22,8 @@ func TestPacedRequestsCannotStarveARestart(t *testing.T) {
 	config.Faults = []sim.Fault{{At: crashAt, Duration: restartAt - crashAt, Nodes: []int{0}, Effect: sim.Crash{}}}
 	s.isDelivered = func(_, _ int, message *wire.Message) bool { return s.Now() < crashAt || message.GetStatus() != nil }
 
-	recoveryRequest := &wire.Message{Height: sealHeight, Body: &wire.Message_RecoveryRequest{RecoveryRequest: 1}}
-	requests := append(newEntryRequests(sealHeight, s.listHonestNodes()), recoveryRequest)
+	fenceRequest := &wire.Message{Height: sealHeight, Body: &wire.Message_FenceRequest{FenceRequest: 1}}
+	requests := append(newEntryRequests(sealHeight, s.listHonestNodes()), fenceRequest)
 	requests = append(requests, newStateRequests(sealHeight, 1)...)
 	s.onStart = func() {
 		for at := restartAt; at < restartAt+5*time.Second; at += requestInterval {

@@ -36,13 +36,16 @@ const (
 	// ClassFetch is a request for state, entries, a block or a committee, or a block or a committee.
 	ClassFetch
 	ClassSync
-	ClassRecovery
+	ClassFence
 	ClassNomination
 	ClassMalformed
+	// ClassRestart is a message of a restart other than ClassRestartFinalize, which is a finalize vote there.
+	ClassRestart
+	ClassRestartFinalize
 )
 
 var classNames = []string{"none", "status", "commit", "reveal", "frozen", "proposal", "notarize", "nullify", "finalize",
-	"notarization", "nullification", "finalization", "fetch", "sync", "recovery", "nomination", "malformed"}
+	"notarization", "nullification", "finalization", "fetch", "sync", "fence", "nomination", "malformed", "restart", "restart_finalize"}
 
 func (c Class) String() string { return classNames[c] }
 
@@ -68,8 +71,13 @@ func Classify(message *wire.Message) (Class, uint32) {
 		return classifyKind(ClassNotarization, body.Certificate.GetKind()), body.Certificate.GetView()
 	case *wire.Message_SyncRequest, *wire.Message_SyncResponse:
 		return ClassSync, 0
-	case *wire.Message_RecoveryRequest, *wire.Message_RecoveryResponse:
-		return ClassRecovery, 0
+	case *wire.Message_FenceRequest, *wire.Message_FenceAnswer:
+		return ClassFence, 0
+	case *wire.Message_Restart:
+		if vote := body.Restart.GetVote(); vote.GetKind() == uint32(chain.Finalize) {
+			return ClassRestartFinalize, vote.GetView()
+		}
+		return ClassRestart, body.Restart.GetVote().GetView()
 	case nil:
 		return ClassMalformed, 0
 	default:

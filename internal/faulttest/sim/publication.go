@@ -13,39 +13,35 @@ import (
 // value that shares memory with the first publisher's, which keeps long runs small.
 func (s *simulation) checkPublication(n *node, published replica.Published) replica.Published {
 	round, header := published.Round, &published.Round.Header
-	if header.Height != n.disk.LatestHeight()+2 {
-		s.failf(InvariantOrder, "node %s stores height %d after height %d", n.name, header.Height, n.disk.LatestHeight())
+	hash, state := header.Hash(), s.getHeaderState(header)
+	parent, err := n.disk.RoundAtHeight(n.disk.LatestHeight())
+	if header.Height != n.disk.LatestHeight()+2 || err == nil && parent.Header.Hash() != header.PreviousHash {
+		s.failf(InvariantOrder, "node %s stores height %d, which does not extend its height %d", n.name, header.Height, n.disk.LatestHeight())
 	}
-	state := s.heights[header.Height]
 	s.checkCertificate(n, state, round)
-	if state.header == nil {
-		s.checkHeader(state, header)
-		if published.Transcript == nil {
-			s.failf(InvariantDurability, "node %s is the first to publish round %d, and has no transcript", n.name, header.Round)
+	if s.published[hash] == nil {
+		s.checkFirstPublication(n, state, published)
+	}
+
+	first := s.published[hash]
+	if !slices.Equal(round.Results, first.Round.Results) {
+		s.failf(InvariantAgreement, "node %s stores other results for round %d than its first publisher", n.name, header.Round)
+	}
+	tip := first.tip
+	if round.IsCertified() {
+		s.noteCertifiedRound(n, round)
+	} else {
+		s.checkRestart(n, restartKey{header.CommitteeHash, round.Certificate.Incarnation}, header)
+		if !header.IsHandover() {
+			tip.Incarnation = round.Certificate.Incarnation
 		}
-		s.checkEligibility(state, header, published.Transcript)
-		s.checkResults(state, round, published.Transcript.Reveals)
-		s.checkHandover(state, header, published.Transcript.Reveals)
-		s.checkFreshness(round, published.Transcript.Reveals)
-		s.checkPartitions(state, header)
-		state.header = header
-		state.finalHash = header.Hash()
-		s.openRound(header)
-		s.result.Rounds = append(s.result.Rounds,
-			RoundResult{Round: round, Transcript: published.Transcript, encodedTranscript: published.Transcript.Encode(),
-				SampledAt: s.findSampleTime(published.Transcript.Reveals), SealView: s.heights[header.Height-1].finalView,
-				StoredAt: map[int]time.Duration{}})
-	}
-	first := &s.result.Rounds[header.Height/2-1]
-	if header.Hash() != state.finalHash || !slices.Equal(round.Results, first.Round.Results) {
-		s.failf(InvariantAgreement, "node %s publishes %.8s at height %d, another node published %.8s",
-			n.name, header.Hash(), header.Height, state.finalHash)
-	}
-	if _, isStored := first.StoredAt[n.id]; !isStored && !n.isByzantine {
-		first.StoredAt[n.id] = n.busyUntil
+		s.openRound(tip)
 	}
 	s.tracef(n, "publishes round %d at height %d: sealed %x, counted %x", header.Round, header.Height,
 		[]byte(header.Sealed), []byte(header.Counted))
+	if published.Transcript != nil && first.Transcript == nil {
+		s.checkTranscript(state, first, published.Transcript)
+	}
 	if published.Transcript != nil {
 		if !bytes.Equal(published.Transcript.Encode(), first.encodedTranscript) {
 			s.failf(InvariantAgreement, "node %s stores other commits or reveals for round %d than its first publisher",
@@ -53,8 +49,71 @@ func (s *simulation) checkPublication(n *node, published replica.Published) repl
 		}
 		published.Transcript = first.Transcript
 	}
-	published.Round = &chain.Round{Header: first.Round.Header, Frontier: first.Round.Frontier, Certificate: round.Certificate, Results: first.Round.Results}
+	shared := *first.Round
+	shared.Certificate = round.Certificate
+	published.Round = &shared
 	return published
+}
+
+// publishedRound is a round of any branch, with the tip after it in the header's own incarnation.
+type publishedRound struct {
+	RoundResult
+	tip chain.Tip
+}
+
+func (s *simulation) checkFirstPublication(n *node, state *heightState, published replica.Published) {
+	round, header := published.Round, &published.Round.Header
+	s.checkHeader(state, header)
+	first := &publishedRound{
+		RoundResult: RoundResult{Round: round, SampledAt: state.seal.firstCommitAt, SealView: state.seal.finalView, StoredAt: map[int]time.Duration{}},
+		tip:         state.tip.Extend(round, s.committees[s.findCommittee(header.NextCommitteeHash)]),
+	}
+	first.tip.Incarnation = header.Incarnation
+	s.published[header.Hash()] = first
+	state.header = header
+
+	switch {
+	case published.Transcript != nil:
+		s.checkTranscript(state, first, published.Transcript)
+		s.checkPartitions(state, header)
+	// The proof of a notarized base has no transcript.
+	case len(s.restarts) == 0:
+		s.failf(InvariantDurability, "node %s is the first to publish round %d, and has no transcript", n.name, header.Round)
+	}
+}
+
+// checkTranscript recomputes first from transcript, and keeps that.
+func (s *simulation) checkTranscript(state *heightState, first *publishedRound, transcript *chain.Transcript) {
+	header := &first.Round.Header
+	s.checkEligibility(state, header, transcript)
+	s.checkResults(state, first.Round, transcript.Reveals)
+	s.checkHandover(state, header, transcript.Reveals)
+	s.checkFreshness(first.Round, transcript.Reveals)
+	first.Transcript, first.encodedTranscript, first.SampledAt = transcript, transcript.Encode(), s.findSampleTime(transcript.Reveals)
+}
+
+// noteCertifiedRound follows the check of the own certificate of round, which n stores.
+func (s *simulation) noteCertifiedRound(n *node, round *chain.Round) {
+	header := &round.Header
+	hash, state := header.Hash(), s.getHeaderState(header)
+	if !state.finalHash.IsZero() && state.finalHash != hash {
+		s.failf(InvariantAgreement, "round %d is published as %.8s, and %.8s can be certified as final", header.Round, hash, state.finalHash)
+	}
+	state.finalHash = hash
+	s.checkSurvival(state)
+	s.checkRoundNumber(header)
+
+	first := s.published[hash]
+	if !first.Round.IsCertified() {
+		first.Round = round
+		if index := int(header.Height/2 - 1); index < len(s.result.Rounds) && s.result.Rounds[index].Round.Header.Hash() == hash {
+			s.result.Rounds[index] = first.RoundResult
+		}
+	}
+	if _, isStored := first.StoredAt[n.id]; !isStored && !n.isByzantine {
+		first.StoredAt[n.id] = n.busyUntil
+	}
+	s.openRound(first.tip)
 }
 
 // findSampleTime returns the median time at which the honest ones among reveals were sampled.
@@ -81,6 +140,12 @@ func (s *simulation) checkCertificate(n *node, state *heightState, round *chain.
 	vote := chain.Vote{Kind: certificate.Kind, View: certificate.View, BlockHash: header.Hash()}
 	claim := chain.Claim{Committee: state.committee, Signers: certificate.Signers, Signature: certificate.Signature,
 		Message: vote.Message(header.Scope(), header.Height)}
+	if !round.IsCertified() {
+		scope := header.Scope()
+		scope.Incarnation = certificate.Incarnation
+		vote.Kind, vote.BlockHash = chain.Finalize, chain.HashRestart(vote.BlockHash)
+		claim.Message = vote.Message(scope, chain.RestartHeight)
+	}
 	isFinal := vote.Kind == chain.Finalize || vote.Kind == chain.Notarize && vote.View == 0 && slices.Equal(header.Sealed, header.Counted)
 	if !isFinal || !state.isQuorum(weight) || !(&fakeKeys{}).VerifyClaims(claim) {
 		s.failf(InvariantDurability, "node %s publishes round %d without a final certificate: %s by weight %d of %d",
@@ -89,17 +154,14 @@ func (s *simulation) checkCertificate(n *node, state *heightState, round *chain.
 }
 
 func (s *simulation) checkHeader(state *heightState, header *chain.Header) {
-	parent := s.heights[header.Height-2].header
-	switch sealHash := s.heights[header.Height-1].finalHash; {
-	case header.PreviousHash != parent.Hash() || header.PreviousRound != parent.Round || header.Round <= parent.Round ||
+	parent := state.tip.Header
+	switch sealHash := state.seal.finalHash; {
+	case header.PreviousHash != parent.Hash() || header.PreviousRound != parent.Round || header.Round < state.tip.MinRound() ||
 		header.TimestampMs <= parent.TimestampMs:
 		s.failf(InvariantOrder, "round %d with timestamp %d does not follow round %d with timestamp %d",
 			header.Round, header.TimestampMs, parent.Round, parent.TimestampMs)
 	case header.SealHash != sealHash:
 		s.failf(InvariantAgreement, "round %d has seal %.8s, the final seal is %.8s", header.Round, header.SealHash, sealHash)
-	case !state.finalHash.IsZero() && state.finalHash != header.Hash():
-		s.failf(InvariantAgreement, "round %d is published as %.8s, and %.8s can be certified as final",
-			header.Round, header.Hash(), state.finalHash)
 	case header.CommitteeHash != state.committee.Hash():
 		s.failf(InvariantEligibility, "round %d has committee %.8s, its parent names %.8s", header.Round,
 			header.CommitteeHash, state.committee.Hash())
@@ -193,7 +255,7 @@ func (h *heightState) computeResult(quotes []quote) chain.Result {
 
 // checkHandover checks the header's committee fields against the approvals and the epoch boundaries.
 func (s *simulation) checkHandover(state *heightState, header *chain.Header, reveals []*chain.Reveal) {
-	parent := s.heights[header.Height-2].header
+	parent := state.tip.Header
 	next := parent.NextCommitteeHash
 	pending := parent.PendingCommitteeHash
 	activationRound := parent.ActivationRound
@@ -251,7 +313,7 @@ func (s *simulation) checkPartitions(state *heightState, header *chain.Header) {
 		hasQuorum := func(isInside bool) bool {
 			return state.couldCertify(func(id int) bool { return slices.Contains(p.nodes, s.nodes[id]) == isInside })
 		}
-		if p.startedAt < s.heights[header.Height-1].firstCommitAt && !hasQuorum(true) && !hasQuorum(false) {
+		if p.startedAt < state.seal.firstCommitAt && !hasQuorum(true) && !hasQuorum(false) {
 			s.failf(InvariantPartition, "round %d is published during a partition without a quorum on either side", header.Round)
 		}
 	}

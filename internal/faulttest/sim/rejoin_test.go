@@ -25,7 +25,7 @@ func TestFaultyMembersCannotKeepARestartedMemberPassive(t *testing.T) {
 			restartAt := round*period + offset
 			config.Faults = []sim.Fault{{At: crashAt, Duration: restartAt - crashAt, Nodes: []int{restarted}, Effect: sim.Crash{}}}
 			s.isDelivered = func(_, _ int, message *wire.Message) bool {
-				return s.Now() < round*period-period/2 || message.GetStatus() != nil || message.GetRecoveryResponse() != nil
+				return s.Now() < round*period-period/2 || message.GetStatus() != nil || message.GetFenceAnswer() != nil
 			}
 
 			result := runAttack(t, config)

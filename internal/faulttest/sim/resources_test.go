@@ -10,38 +10,46 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/protocol/restart"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// newCostlyRecoveryResponse returns a response with votes that are well formed and do not verify.
-func newCostlyRecoveryResponse(height, nonce uint64) *wire.Message {
-	response := &wire.RecoveryResponse{Nonce: nonce}
-	for view := range uint32(16) {
-		response.Votes = append(response.Votes, wire.NewVote(chain.Vote{Kind: chain.Nullify, View: view}, chain.Share{1}))
+// newForgedIncarnationProof returns the proof of a restart on the genesis header, which is well formed and does not verify.
+func newForgedIncarnationProof(genesis *chain.Genesis) *wire.Message {
+	signers := chain.NewBitmap(len(genesis.Committee.Members))
+	for member := range genesis.Committee.Members {
+		signers.Set(member)
 	}
-	return &wire.Message{Height: height, Body: &wire.Message_RecoveryResponse{RecoveryResponse: response}}
+	base := &chain.Round{Header: *genesis.Header(), Certificate: chain.Certificate{Kind: chain.Restart, Incarnation: 1, Signers: signers}}
+	return &wire.Message{Height: 1, Incarnation: 1, Body: &wire.Message_IncarnationProof{IncarnationProof: restart.NewBaseBallot(base).Prove()}}
 }
 
-// Each faulty member answers node 0's recovery request 11 times.
-func TestRecoveryResponsesCauseFewPairings(t *testing.T) {
+// newFalseFenceAnswer claims an incarnation, for whose proof the receiver then asks.
+func newFalseFenceAnswer(height, nonce uint64) *wire.Message {
+	return &wire.Message{Height: height, Incarnation: 1, Body: &wire.Message_FenceAnswer{FenceAnswer: &wire.FenceAnswer{Nonce: nonce}}}
+}
+
+// Each faulty member answers node 0's fence request 11 times, each with a forged restart.
+func TestForgedRestartsCauseFewPairings(t *testing.T) {
 	config, s := newAttack(31, 10)
 	config.Rounds = 1
 	hasAnswered := false
 	s.observeMessage = func(from int, message *wire.Message) {
-		if nonce := message.GetRecoveryRequest(); from == 0 && nonce != 0 && !hasAnswered {
+		if nonce := message.GetFenceRequest(); from == 0 && nonce != 0 && !hasAnswered {
 			hasAnswered = true
 			s.Schedule(s.Now()+400*time.Millisecond, func() {
 				for range 11 {
 					for _, node := range s.faulty {
-						s.Send(node, 0, newCostlyRecoveryResponse(1, nonce))
+						s.Send(node, 0, newFalseFenceAnswer(1, nonce))
+						s.Send(node, 0, newForgedIncarnationProof(s.Result().Genesis))
 					}
 				}
 			})
 		}
 	}
-	// Node 0 stays in recovery meanwhile.
+	// Node 0 stays in its handshake meanwhile.
 	config.Intercept = func(packet sim.Packet) time.Duration {
-		if packet.To == 0 && packet.Class == sim.ClassRecovery && !s.isFaulty(packet.From) {
+		if packet.To == 0 && packet.Class == sim.ClassFence && !s.isFaulty(packet.From) {
 			return time.Second
 		}
 		return 0
@@ -66,20 +74,20 @@ func TestTransportClosesAConnectionAtItsLimits(t *testing.T) {
 	}
 }
 
-// Non-members at three addresses connect as often as the transport admits, and each send one recovery
-// response with the node's nonce, which every member learns at the start.
+// Non-members at three addresses connect as often as the transport admits, and each send one fence
+// answer with the node's nonce, which every member learns at the start.
 func TestOutsidersDelayNoRound(t *testing.T) {
 	const interval = time.Second / (3 * p2p.SourceHandshakeRate)
 	config, s := newAttack(4, 1)
 	config.Rounds = 2
 	nonces, heights := map[int]uint64{}, map[int]uint64{}
 	s.observeMessage = func(from int, message *wire.Message) {
-		nonces[from], heights[from] = max(nonces[from], message.GetRecoveryRequest()), max(heights[from], message.Height)
+		nonces[from], heights[from] = max(nonces[from], message.GetFenceRequest()), max(heights[from], message.Height)
 	}
 	var connectOutsiders func()
 	connectOutsiders = func() {
 		for _, node := range s.listHonestNodes() {
-			s.SendAsOutsider(node, interval, newCostlyRecoveryResponse(heights[node], nonces[node]))
+			s.SendAsOutsider(node, interval, newFalseFenceAnswer(heights[node], nonces[node]))
 		}
 		s.Schedule(s.Now()+interval, connectOutsiders)
 	}

@@ -49,7 +49,9 @@ type Result struct {
 	Violation  *Violation
 	Genesis    *chain.Genesis
 	Committees []*chain.Committee
-	Rounds     []RoundResult
+	// Rounds is the chain of the highest decision, with the bases of its restarts. Orphans are the certified rounds that it has dropped.
+	Rounds, Orphans []RoundResult
+	Restarts        []RestartResult
 	// Nodes is indexed by node id.
 	Nodes []NodeResult
 	// StableAt is the time at which the last temporary fault ended.
@@ -59,7 +61,7 @@ type Result struct {
 	Events  map[string]int
 	Firings map[byzantine.Behavior]int
 
-	EventCount, CrashCount, DiskFaultCount, EvidenceCount int
+	EventCount, CrashCount, DiskFaultCount, EvidenceCount, TruncationCount int
 	// CheckedRoundCount counts the checks of a round's deadline.
 	CheckedRoundCount int
 	// Peaks shows how close the honest nodes came to a limit.
@@ -82,6 +84,12 @@ type RoundResult struct {
 	encodedTranscript []byte
 }
 
+// RestartResult is a decided restart.
+type RestartResult struct {
+	Incarnation, BaseRound uint64
+	DecidedAt              time.Duration
+}
+
 // NodeResult is a node's state at the end, and its totals.
 type NodeResult struct {
 	// Status is zero if the node is down.
@@ -95,10 +103,10 @@ func newResult() *Result {
 	return &Result{Peaks: map[string]int{}, Events: map[string]int{}, Firings: map[byzantine.Behavior]int{}}
 }
 
-// FindRound returns the published round with the given number, or nil.
+// FindRound returns the certified round with the given number, or nil.
 func (r *Result) FindRound(round uint64) *RoundResult {
 	index := slices.IndexFunc(r.Rounds, func(published RoundResult) bool { return published.Round.Header.Round == round })
-	if index < 0 {
+	if index < 0 || !r.Rounds[index].Round.IsCertified() {
 		return nil
 	}
 	return &r.Rounds[index]
@@ -129,16 +137,23 @@ func (s *simulation) summarizeNodes() {
 }
 
 // HasNoPrice reports whether a pair of the round has no price.
-func (r *RoundResult) HasNoPrice() bool { return slices.Contains(r.Round.Results, chain.Result{}) }
+func (r *RoundResult) HasNoPrice() bool {
+	return slices.ContainsFunc(r.Round.Results, func(result chain.Result) bool { return !result.IsPriced() })
+}
 
 // listCounts returns what the run exercised, by name.
 func (r *Result) listCounts() map[string]int {
 	counts := map[string]int{"simulator events": r.EventCount, "crashes": r.CrashCount,
 		"crashes with a disk fault": r.DiskFaultCount, "evidence": r.EvidenceCount, "rounds": len(r.Rounds),
-		"checks of a deadline": r.CheckedRoundCount}
+		"checks of a deadline": r.CheckedRoundCount, "restarts": len(r.Restarts), "orphans": len(r.Orphans), "truncations": r.TruncationCount}
 	for _, published := range r.Rounds {
 		header := &published.Round.Header
-		counts["rounds skipped"] += int(header.Round - header.PreviousRound - 1)
+		firstSkipped := max(header.PreviousRound+1, header.Incarnation)
+		counts["rounds unknown"] += int(firstSkipped - header.PreviousRound - 1)
+		counts["rounds skipped"] += int(header.Round - firstSkipped)
+		if !published.Round.IsCertified() {
+			counts["bases without a certificate"]++
+		}
 		counts["rounds decided after view 0"] += int(min(1, published.SealView+published.Round.Certificate.View))
 		if header.IsHandover() {
 			counts["rounds with a handover"]++

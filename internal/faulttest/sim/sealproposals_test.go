@@ -37,7 +37,7 @@ func newSealLeaderAttack(size networkSize) (*sim.Config, *script) {
 	var lateCommit *wire.Message
 	s.isDelivered = func(from, to int, message *wire.Message) bool {
 		switch {
-		case message.GetStatus() != nil || message.GetRecoveryRequest() != 0:
+		case message.GetStatus() != nil || message.GetFenceRequest() != 0:
 			return true
 		case message.Height != sealHeight:
 			return isRevealOf(from, message)

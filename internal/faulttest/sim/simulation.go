@@ -50,7 +50,22 @@ type simulation struct {
 	partitions       []*activePartition
 	readLimits       p2p.ReadLimits
 
-	heights []*heightState
+	// hasCalledOperators and isDataLossAccepted follow Config.CallsOperators. No restart is due before resumeRound.
+	hasCalledOperators, isDataLossAccepted bool
+	resumeRound                            uint64
+	// droppableRound is the highest stamp that a third of the weight may have forgotten.
+	droppableRound uint64
+
+	heights map[heightKey]*heightState
+	// priceHeights are in the order of their opening. head is that of the highest decision.
+	priceHeights    []*heightState
+	head            *heightState
+	restarts        map[restartKey]*heightState
+	decidedRestarts []decidedRestart
+	// published holds the genesis header and the rounds of all branches, by hash.
+	published map[chain.Hash]*publishedRound
+	// roundValues holds the hash of each certified round, and zero for a skipped one.
+	roundValues map[uint64]chain.Hash
 	// reports holds the reports that honest members have committed to.
 	reports map[chain.Salt]report
 	result  *Result
@@ -94,8 +109,10 @@ func newSimulation(config Config) (*simulation, error) {
 	binary.BigEndian.PutUint64(seed[:], config.Seed)
 	s := &simulation{config: config, committees: committees, idCount: len(config.Committees[0].Weights),
 		entropy: rand.NewChaCha8(seed), random: rand.New(rand.NewPCG(config.Seed, 1)),
-		reports: map[chain.Salt]report{}, result: newResult()}
+		reports: map[chain.Salt]report{}, result: newResult(),
+		heights: map[heightKey]*heightState{}, restarts: map[restartKey]*heightState{}, roundValues: map[uint64]chain.Hash{}}
 	s.genesis = newGenesis(&config, committees[0])
+	s.published = map[chain.Hash]*publishedRound{s.genesis.Header().Hash(): {tip: s.genesis.Tip()}}
 	s.result.Genesis = s.genesis
 	s.result.Committees = committees
 	s.config.Plan.Colluders = nil
@@ -154,7 +171,7 @@ func (s *simulation) runEvents() {
 		}
 	}()
 	s.traceConfig()
-	s.openRound(s.genesis.Header())
+	s.openRound(s.genesis.Tip())
 	for _, fault := range s.config.Faults {
 		s.scheduleFault(fault)
 	}

@@ -37,7 +37,7 @@ func newLateFreezeAttack() (*sim.Config, *script) {
 		if isCommitOf(from, message) || isRevealOf(from, message) {
 			withheldEntries[from] = message
 		}
-		return message.GetStatus() != nil || message.GetRecoveryResponse() != nil || message.GetRecoveryRequest() != 0
+		return message.GetStatus() != nil || message.GetFenceAnswer() != nil || message.GetFenceRequest() != 0
 	}
 	var attackedHeight uint64
 	s.observeMessage = func(_ int, message *wire.Message) {

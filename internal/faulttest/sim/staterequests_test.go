@@ -30,16 +30,16 @@ func TestRequestsCannotExcludeADistantReveal(t *testing.T) {
 	skipUnlessLong(t)
 	t.Parallel()
 	const sealHeight = 2*distantRevealRound - 1
-	recoveryRequest := &wire.Message{Height: sealHeight, Body: &wire.Message_RecoveryRequest{RecoveryRequest: 1}}
+	fenceRequest := &wire.Message{Height: sealHeight, Body: &wire.Message_FenceRequest{FenceRequest: 1}}
 	syncRequest := &wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}}
 	probe := &wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{IsProbe: true}}}
 	entryRequests := newEntryRequests(sealHeight, sim.ListNodes(0, cappedMemberCount))
 	for name, requests := range map[string][]*wire.Message{
 		"state":    newStateRequests(sealHeight, stateBurst),
-		"recovery": slices.Repeat([]*wire.Message{recoveryRequest}, stateBurst),
+		"recovery": slices.Repeat([]*wire.Message{fenceRequest}, stateBurst),
 		"sync":     {syncRequest},
 		"entries":  entryRequests,
-		"combined": slices.Concat([]*wire.Message{probe, recoveryRequest}, entryRequests, newStateRequests(sealHeight, 1)),
+		"combined": slices.Concat([]*wire.Message{probe, fenceRequest}, entryRequests, newStateRequests(sealHeight, 1)),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

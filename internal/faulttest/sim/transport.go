@@ -33,13 +33,8 @@ func (b *tokenBucket) takeTokens(now time.Duration, count int, rate float64, bur
 	return max(now, time.Duration(*b)-time.Duration(float64(burst)/rate*1e9))
 }
 
-// isLargeReply reports whether the receiver asks for message, and then exempts it from the size limit and the byte rate.
-func isLargeReply(message *wire.Message) bool {
-	return message.GetSyncResponse() != nil || message.GetCommittee() != nil
-}
-
 func (s *simulation) getSizeLimit(message *wire.Message) int {
-	if isLargeReply(message) {
+	if message.IsLargeReply() {
 		return p2p.MaxReplyBytes
 	}
 	return s.readLimits.MessageBytes
@@ -62,7 +57,7 @@ func (s *simulation) throttleRead(delivery *event) (readAt time.Duration, ok boo
 		r.floodEndsAt = r.readAt + floodGap
 		end.isClosing = startAt-r.floodStartedAt > limits.FloodTimeout
 	}
-	if !isLargeReply(delivery.message) {
+	if !delivery.message.IsLargeReply() {
 		r.readAt = max(r.readAt, r.bytes.takeTokens(startAt, int(delivery.byteCount), limits.ByteRate, limits.ByteBurst))
 	}
 	end.isClosing = end.isClosing || int(delivery.byteCount) > s.getSizeLimit(delivery.message)

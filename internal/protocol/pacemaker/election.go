@@ -30,9 +30,9 @@ func newElection(members *peers.Members) election {
 	return election{nominators: members.NewBitmap(), weights: map[int]uint64{}, winner: -1}
 }
 
-// drawCandidates draws members in proportion to their weight. The seed leaves out the parent hash,
+// DrawCandidates draws members in proportion to their weight. The seed leaves out the parent hash,
 // which faulty members could grind.
-func drawCandidates(committee *chain.Committee, networkID chain.Hash, height uint64, view uint32) (candidates []int) {
+func DrawCandidates(committee *chain.Committee, networkID chain.Hash, height uint64, view uint32) (candidates []int) {
 	seed := append([]byte("oracle/leader/v2"), networkID[:]...)
 	seed = binary.BigEndian.AppendUint64(seed, height)
 	seed = binary.BigEndian.AppendUint32(seed, view)
@@ -55,7 +55,7 @@ func (p *Pacemaker) updateTimelyAnnouncers() {
 func (p *Pacemaker) listCandidates(view uint32) []int {
 	e := &p.getView(view).election
 	if e.candidates == nil {
-		e.candidates = drawCandidates(p.Members.Committee, p.NetworkID, p.Height, view)
+		e.candidates = DrawCandidates(p.Members.Committee, p.NetworkID, p.Height, view)
 		if view == FirstLedView {
 			e.candidates = slices.Concat(p.History.incumbents.members, e.candidates)
 		}

@@ -40,8 +40,10 @@ type TransferKind int
 const (
 	TransferProposal TransferKind = iota
 	TransferOffer
-	TransferRecovery
+	TransferFence
 	TransferState
+	TransferIncarnationProof
+	TransferBallotProof
 	TransferSeal
 	TransferCommits
 	// TransferProbe completes a round. The parts of its block would use up a light member's share for seconds, and may not suffice.
@@ -242,4 +244,25 @@ func (f *flow) getVirtualEnd(share float64) float64 {
 func (t *Table) cancelTransfers(p *Peer) {
 	p.transfers = nil
 	t.backlogged = slices.DeleteFunc(t.backlogged, func(other *Peer) bool { return other == p })
+}
+
+// SetIncarnation sets the incarnation that each later message names. It cancels the transfers of the heights of another one.
+func (t *Table) SetIncarnation(incarnation uint64) {
+	if incarnation == t.incarnation {
+		return
+	}
+	t.incarnation = incarnation
+	for _, p := range t.List {
+		p.transfers = slices.DeleteFunc(p.transfers, func(waiting Transfer) bool { return waiting.Kind.belongsToHeight() })
+	}
+	t.backlogged = slices.DeleteFunc(t.backlogged, func(p *Peer) bool { return len(p.transfers) == 0 })
+}
+
+func (k TransferKind) belongsToHeight() bool {
+	switch k {
+	case TransferProposal, TransferOffer, TransferSeal, TransferCommits, TransferPriceBlock, TransferReveals:
+		return true
+	default:
+		return false
+	}
 }

@@ -28,8 +28,11 @@ type Peer struct {
 	ConnectedAt           time.Duration
 	// MinRoundTrip is the lowest RoundTrip of the connection, which load does not move.
 	RoundTrip, MinRoundTrip time.Duration
-	// Height is the highest that it has named on this connection.
-	Height uint64
+	// Incarnation is the highest that it has named on this connection, and Height the highest in that incarnation.
+	Incarnation, Height uint64
+	// IsProofRequested means that it was asked to prove Incarnation, which it may be from ProofAllowedAt on.
+	IsProofRequested bool
+	ProofAllowedAt   time.Duration
 	// Status is its newest one, or nil. WallOrigin is its wall time at the driver's monotonic time 0.
 	Status     *wire.Status
 	WallOrigin time.Time
@@ -40,8 +43,6 @@ type Peer struct {
 	// Buffered holds its messages for the next heights.
 	Buffered     []*wire.Message
 	BufferedSize int
-	// IsBufferStale means that Buffered may hold messages of a closed connection.
-	IsBufferStale bool
 
 	// address is Key as an Envelope.To.
 	address  []chain.MemberKey
@@ -57,6 +58,8 @@ const (
 	ReplyState ReplyKind = iota
 	ReplyBlock
 	ReplyDocument
+	ReplyFence
+	ReplyProof
 	replyKindCount
 )
 
@@ -65,8 +68,8 @@ func newLimiter(kind ReplyKind) *rate.Limiter {
 	case ReplyDocument:
 		// A peer needs one or two documents per committee change.
 		return rate.NewLimiter(rate.Every(10*time.Second), 3)
-	case ReplyState:
-		// A reply has up to 25 frames, and the receiver reads 48 a second.
+	case ReplyState, ReplyFence:
+		// A state reply has up to 25 frames, and the receiver reads 48 a second.
 		return rate.NewLimiter(2, 8)
 	default:
 		// A view needs three blocks at most.
@@ -77,11 +80,12 @@ func newLimiter(kind ReplyKind) *rate.Limiter {
 // Table holds the connected peers and those of the mesh, and collects the messages to them.
 type Table struct {
 	// List makes iteration deterministic. Callers do not modify it.
-	List       []*Peer
-	clock      *timer.Clock
-	reportDrop func(reason string)
-	byKey      map[chain.MemberKey]*Peer
-	outbox     []Envelope
+	List        []*Peer
+	clock       *timer.Clock
+	reportDrop  func(reason string)
+	byKey       map[chain.MemberKey]*Peer
+	outbox      []Envelope
+	incarnation uint64
 	scheduler
 }
 
@@ -105,9 +109,8 @@ func (t *Table) getOrAdd(key chain.MemberKey) *Peer {
 func (t *Table) Connect(key chain.MemberKey) *Peer {
 	p := t.getOrAdd(key)
 	p.IsConnected = true
-	p.IsBufferStale = len(p.Buffered) > 0
 	p.ConnectedAt = t.clock.Now
-	p.Height = 0
+	p.Incarnation, p.Height = 0, 0
 	p.CurrentStatusAt = 0
 	p.MinRoundTrip = math.MaxInt64
 	return p
@@ -116,7 +119,6 @@ func (t *Table) Connect(key chain.MemberKey) *Peer {
 // Disconnect ends a connection, and forgets a peer outside the mesh.
 func (t *Table) Disconnect(p *Peer) {
 	p.IsConnected = false
-	p.IsBufferStale = len(p.Buffered) > 0
 	t.cancelTransfers(p)
 	if !p.IsInMesh {
 		t.removeUnused()
@@ -181,6 +183,10 @@ func (t *Table) SendToConnected(message *wire.Message, isSelected func(*Peer) bo
 func (t *Table) enqueue(keys []chain.MemberKey, messages []*wire.Message) {
 	for _, message := range messages {
 		if len(keys) > 0 {
+			// A message that is sent again may already be read by another goroutine.
+			if message.GetIncarnation() != t.incarnation {
+				message.Incarnation = t.incarnation
+			}
 			t.outbox = append(t.outbox, Envelope{keys, message})
 			t.Charge(len(keys) * proto.Size(message))
 		}

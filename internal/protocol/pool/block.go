@@ -44,7 +44,11 @@ func (p *Pool) FindTranscript(header *chain.Header) *chain.Transcript {
 	if p.IsSeal() || !p.tip.HasHistory() || p.seal.Hash() != header.SealHash || !p.Members.Contains(header.Counted) {
 		return nil
 	}
-	return p.build(header.Counted, nil).GetTranscript()
+	transcript := &chain.Transcript{Seal: p.seal}
+	for member := range header.Counted.All() {
+		transcript.Reveals = append(transcript.Reveals, p.entries[member].Reveal)
+	}
+	return transcript
 }
 
 // Candidate is an unverified, well-formed description of a block. Each is built at most once.

@@ -42,13 +42,17 @@ func (r *Replica) SetApprovals(documents []*chain.Committee) {
 // findApprovals returns the hashes to put in the report for round.
 func (r *Replica) findApprovals(round uint64) []chain.Hash {
 	// A quorum has accepted a pending committee, so its second approval only confirms that it can take over.
-	if pending := r.documents.byHash[r.tip.PendingCommitteeHash()]; pending != nil && r.hasFollowingQuorum(pending) {
-		return []chain.Hash{pending.Hash()}
+	// It does not depend on the operator: faulty members and one honest one could otherwise cancel an accepted change.
+	if pendingHash := r.tip.PendingCommitteeHash(); !pendingHash.IsZero() {
+		if pending := r.documents.byHash[pendingHash]; pending != nil && r.canTakeOver(pending, round) {
+			return []chain.Hash{pendingHash}
+		}
+		return nil
 	}
 
 	var hashes []chain.Hash
 	for _, document := range r.documents.approved {
-		if r.config.Genesis.CheckApproval(document, r.tip.Committee, round) == nil && r.hasFollowingQuorum(document) {
+		if r.config.Genesis.CheckApproval(document, r.tip.Committee, round) == nil && hasQuorumOf(document, r.isFollowing) {
 			hashes = append(hashes, document.Hash())
 		}
 	}
@@ -58,11 +62,21 @@ func (r *Replica) findApprovals(round uint64) []chain.Hash {
 	return hashes[:min(len(hashes), chain.MaxApprovals)]
 }
 
-// hasFollowingQuorum keeps a committee whose members cannot vote from taking over, which would halt the chain.
-func (r *Replica) hasFollowingQuorum(document *chain.Committee) bool {
+// canTakeOver reports whether a quorum of pending follows the chain, and may sign in the round after round.
+// A committee whose members cannot vote would halt the chain.
+func (r *Replica) canTakeOver(pending *chain.Committee, round uint64) bool {
+	return hasQuorumOf(pending, func(key chain.MemberKey) bool {
+		if key == r.key {
+			return r.signing.GetFence(pending) <= round
+		}
+		return r.isFollowing(key) && r.peers.Get(key).Status.GetSigning().GetPendingFence() <= round
+	})
+}
+
+func hasQuorumOf(document *chain.Committee, isCounted func(chain.MemberKey) bool) bool {
 	var weight uint64
 	for _, member := range document.Members {
-		if r.isFollowing(member.PublicKey) {
+		if isCounted(member.PublicKey) {
 			weight += member.Weight
 		}
 	}
@@ -114,8 +128,7 @@ func (r *Replica) isProposedMember(key chain.MemberKey) bool {
 }
 
 func (r *Replica) getApprovalStatus() ApprovalStatus {
-	isLogIncomplete := r.recovery.HasLostVotes(r.tip.SealHeight()) || r.recovery.IsOverridden()
-	status := ApprovalStatus{IsCommitUnknown: isLogIncomplete || r.recovery.IsUnconfirmed()}
+	status := ApprovalStatus{IsCommitUnknown: r.signing.GetRefusal().IsFenced()}
 	if seal := r.findHeight(r.tip.SealHeight()); seal != nil {
 		status.Committed = seal.signing.ListOwnApprovals()
 	}

@@ -81,22 +81,24 @@ func TestWithdrawnApprovalIsCommittedUntilItsRoundIsPublished(t *testing.T) {
 }
 
 func TestCommitIsUnknownUntilTheRoundOfALostOrCopiedLogIsPublished(t *testing.T) {
-	for _, mode := range []startMode{startPlain, startOverridden, startCopied} {
+	// A diskNetwork publishes this many steps after the commit.
+	const publicationStep = 5
+	for _, isCopied := range []bool{false, true} {
 		for step := range publicationStep {
 			n := newDiskNetwork(t, 4)
 			restoreDisk := n.backUpDisks(0)
 			n.runIntoRound(step)
 			require.False(t, n.nodes[0].machine.Status().Approvals.IsCommitUnknown)
-			if mode == startCopied {
+			if isCopied {
 				restoreDisk()
 			} else {
 				n.loseLogs(0)
 			}
 
-			n.startNodes(mode, 0)
+			n.startNodes(0)
 			isCommitKnown := func() bool { return !n.nodes[0].machine.Status().Approvals.IsCommitUnknown }
-			require.True(t, n.runUntil(4*period, isCommitKnown), "mode %d, step %d", mode, step)
-			require.GreaterOrEqual(t, n.nodes[0].LatestHeight(), uint64(4), "mode %d, step %d", mode, step)
+			require.True(t, n.runUntil(4*period, isCommitKnown), "copied: %t, step %d", isCopied, step)
+			require.GreaterOrEqual(t, n.nodes[0].LatestHeight(), uint64(4), "copied: %t, step %d", isCopied, step)
 		}
 	}
 }

@@ -7,24 +7,22 @@ import (
 )
 
 func TestOldLogsDoNotVoteBelowTheCheckpoint(t *testing.T) {
-	for _, mode := range []startMode{startPlain, startCopied} {
-		n := newDiskNetwork(t, 4)
-		restoreDisks := n.backUpDisks(0, 1, 2, 3)
-		n.requireHeight(4, 2*period)
-		restoreDisks()
-		n.checkpointHeight = 4
-		n.startNodes(mode, 0, 1, 2, 3)
-		n.runFor(overrideTimeout + 2*period)
-		require.NoError(t, n.findFork())
-		require.Contains(t, n.getWaitReason(0), "the checkpoint has height 4")
-	}
+	n := newDiskNetwork(t, 4)
+	restoreDisks := n.backUpDisks(0, 1, 2, 3)
+	n.requireHeight(4, 2*period)
+	restoreDisks()
+	n.checkpointHeight = 4
+	n.startNodes(0, 1, 2, 3)
+	n.runFor(4 * period)
+	require.NoError(t, n.findFork())
+	require.Contains(t, n.getWaitReason(0), "the checkpoint has height 4")
 }
 
 func TestCheckpointAtTheTipDoesNotDelayVoting(t *testing.T) {
 	n := newDiskNetwork(t, 4)
 	n.stopNodes(0, 1, 2, 3)
 	n.checkpointHeight = 2
-	n.startNodes(startPlain, 0, 1, 2, 3)
+	n.startNodes(0, 1, 2, 3)
 	n.requireHeight(4, 2*period)
 }
 
@@ -35,6 +33,6 @@ func TestMemberVotesAfterSyncingToItsCheckpoint(t *testing.T) {
 	n.requireHeight(6, 3*period)
 	n.stopNodes(3)
 	n.checkpointHeight = 6
-	n.startNodes(startPlain, 0)
+	n.startNodes(0)
 	n.requireHeight(8, 2*period)
 }

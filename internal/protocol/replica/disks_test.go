@@ -16,8 +16,8 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
-// diskNetwork runs replicas with real keys and disks in virtual time. It allows the overrides and the old logs
-// that are outside the simulator's fault model. Each message takes one step of linkDelay.
+// diskNetwork runs replicas with real keys and disks in virtual time. It allows the checkpoints and the logs
+// of format 1 that are outside the simulator's fault model. Each message takes one step of linkDelay.
 type diskNetwork struct {
 	t       *testing.T
 	genesis *chain.Genesis
@@ -27,7 +27,7 @@ type diskNetwork struct {
 	links   map[link]bool
 	// isDropped may be nil.
 	isDropped func(from, to int, message *wire.Message) bool
-	// certified has every round that any node has stored, by height.
+	// certified has every round that any node has stored with its own certificate, by number.
 	certified map[uint64][]chain.Hash
 	evidence  []*chain.Evidence
 	// checkpointHeight is the Config.CheckpointHeight of later starts.
@@ -40,7 +40,6 @@ func newLink(id, peerID int) link { return link{min(id, peerID), max(id, peerID)
 
 // diskNode implements replica.History.
 type diskNode struct {
-	emptyHistory
 	key        chain.MemberKey
 	rounds     []*chain.Round
 	log        []*wire.Record
@@ -58,6 +57,9 @@ type diskNode struct {
 func (n *diskNode) LatestHeight() uint64 { return 2 * uint64(len(n.rounds)) }
 
 func (n *diskNode) RoundAtHeight(height uint64) (*chain.Round, error) {
+	if height == 0 || height > n.LatestHeight() {
+		return nil, errNotStored
+	}
 	return n.rounds[height/2-1], nil
 }
 
@@ -70,25 +72,17 @@ func (n *diskNode) Committee(hash chain.Hash) (*chain.Committee, error) {
 	return nil, errNotStored
 }
 
-type startMode int
-
-const (
-	startPlain startMode = iota
-	startOverridden
-	// startCopied follows a chown, an upgrade or a declared host move, and startPossibleBackup any other copy.
-	startCopied
-	startPossibleBackup
-)
+func (n *diskNode) Transcript(uint64) (*chain.Transcript, error) { return nil, errNotStored }
 
 // newDiskNetwork returns running members that have stored round 1.
 func newDiskNetwork(t *testing.T, memberCount int) *diskNetwork {
 	n := &diskNetwork{t: t, random: rand.NewChaCha8([32]byte{}), links: map[link]bool{}, certified: map[uint64][]chain.Hash{}}
 	n.genesis = chaintest.NewBuilder(memberCount, 1, 1000).Tip.Genesis
 	n.genesis.PeriodMs = 30_000
-	n.now = replica.Instant{Monotonic: time.Second, Wall: time.UnixMilli(n.genesis.SampleTimeMs(1))}
+	n.now = replica.Instant{Monotonic: time.Second, Wall: time.UnixMilli(n.genesis.SampleTimeMs(1)).Add(-time.Second)}
 	for id := range memberCount {
 		n.nodes = append(n.nodes, new(diskNode))
-		n.startNodes(startPlain, id)
+		n.startNodes(id)
 	}
 	n.requireHeight(2, period)
 	return n
@@ -96,7 +90,7 @@ func newDiskNetwork(t *testing.T, memberCount int) *diskNetwork {
 
 func (n *diskNetwork) getKey(id int) chain.MemberKey { return n.nodes[id].key }
 
-func (n *diskNetwork) startNodes(mode startMode, ids ...int) {
+func (n *diskNetwork) startNodes(ids ...int) {
 	for _, id := range ids {
 		node := n.nodes[id]
 		node.key = chaintest.NewKey(id).PublicKey()
@@ -105,8 +99,7 @@ func (n *diskNetwork) startNodes(mode startMode, ids ...int) {
 			Genesis: n.genesis, Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, Random: n.random,
 			Sample:  func([]string) chain.Report { return chain.NewExactReport([]chain.Price{chain.MinPrice}) },
 			History: node, Log: slices.Clone(node.log), IsLogLost: node.isLogLost,
-			IsLogCopied: mode == startCopied || mode == startPossibleBackup, IsLogPossibleBackup: mode == startPossibleBackup,
-			IsVoteLossOverridden: mode == startOverridden, CheckpointHeight: n.checkpointHeight,
+			CheckpointHeight: n.checkpointHeight,
 		}, n.now)
 		require.NoError(n.t, err)
 		n.resumeNode(id)
@@ -149,14 +142,6 @@ func (n *diskNetwork) loseLogs(ids ...int) {
 	for _, id := range ids {
 		n.nodes[id].log = nil
 		n.nodes[id].isLogLost = true
-	}
-}
-
-// restoreRounds gives stopped nodes the longest chain of any node.
-func (n *diskNetwork) restoreRounds(ids ...int) {
-	longest := slices.MaxFunc(n.nodes, func(a, b *diskNode) int { return len(a.rounds) - len(b.rounds) })
-	for _, id := range ids {
-		n.nodes[id].rounds = slices.Clone(longest.rounds)
 	}
 }
 
@@ -204,11 +189,14 @@ func (n *diskNetwork) performOutput(id int, output *replica.Output) {
 	node := n.nodes[id]
 	node.wakeAt = output.WakeAt
 	node.committees = append(node.committees, output.Committees...)
+	if output.Truncation != nil {
+		node.rounds = slices.Clip(node.rounds[:output.Truncation.Height/2])
+	}
 	for _, published := range output.Rounds {
 		header := &published.Round.Header
 		node.rounds = append(node.rounds, published.Round)
-		if !slices.Contains(n.certified[header.Height], header.Hash()) {
-			n.certified[header.Height] = append(n.certified[header.Height], header.Hash())
+		if published.Round.IsCertified() && !slices.Contains(n.certified[header.Round], header.Hash()) {
+			n.certified[header.Round] = append(n.certified[header.Round], header.Hash())
 		}
 	}
 	if output.ResetLog {
@@ -279,11 +267,11 @@ func (n *diskNetwork) requireHeight(height uint64, timeout time.Duration) {
 	n.t.Fatalf("height %d is not stored within %v", height, timeout)
 }
 
-// findFork returns an error if two rounds were stored at one height.
+// findFork returns an error if two values were stored for one round.
 func (n *diskNetwork) findFork() error {
-	for height, hashes := range n.certified {
+	for round, hashes := range n.certified {
 		if len(hashes) > 1 {
-			return fmt.Errorf("height %d has the rounds %v", height, hashes)
+			return fmt.Errorf("round %d has the hashes %v", round, hashes)
 		}
 	}
 	return nil
@@ -296,4 +284,23 @@ func (n *diskNetwork) findEquivocation() error {
 		return nil
 	}
 	return fmt.Errorf("member %d signed conflicting messages at height %d", n.evidence[0].Member, n.evidence[0].Height)
+}
+
+// scheduleHandover returns running nodes with a pending change from members 0 to 3 to members 2 to 5.
+func scheduleHandover(t *testing.T) *diskNetwork {
+	n := newDiskNetwork(t, 4)
+	n.nodes = append(n.nodes, new(diskNode), new(diskNode))
+	n.startNodes(4, 5)
+	approveCommittee(t, n, chaintest.NewBuilder(4, 1, 1000).NewCommittee(2, 4, chaintest.NewPairs(1)))
+	return n
+}
+
+// approveCommittee runs the network until nextCommittee is pending on every node.
+func approveCommittee(t *testing.T, n *diskNetwork, nextCommittee *chain.Committee) {
+	for _, node := range n.nodes {
+		node.machine.SetApprovals([]*chain.Committee{nextCommittee})
+	}
+	getTip := func() *chain.Header { return &n.nodes[3].rounds[len(n.nodes[3].rounds)-1].Header }
+	require.True(t, n.runUntil(8*period, func() bool { return !getTip().PendingCommitteeHash.IsZero() }))
+	n.requireHeight(getTip().Height, period)
 }

@@ -25,7 +25,7 @@ func (r *Replica) advancePacer() {
 	}
 	if h.pool.IsSeal() && !h.signing.HasCommitted() {
 		// Beside commits of more than W/3, the honest members can form no quorum for a later pulse.
-		h.round = max(cmp.Or(h.collector.GetCommitRound(), pulse), r.tip.Header.Round+1)
+		h.round = max(cmp.Or(h.collector.GetCommitRound(), pulse), r.tip.MinRound())
 	}
 }
 
@@ -33,10 +33,10 @@ func (r *Replica) getProgress() round.Progress {
 	h := r.current
 	parent := r.tip.Header
 	return round.Progress{
-		ParentRound:  parent.Round,
+		ParentRound:  r.tip.MinRound() - 1,
 		IsSealed:     !h.pool.IsSeal(),
-		FollowsGap:   parent.Round > parent.PreviousRound+1,
-		IsRecovering: !r.recovery.IsDone(),
+		FollowsGap:   parent.Round > parent.PreviousRound+1 || r.tip.Incarnation > parent.Round,
+		IsRecovering: !r.isCaughtUp,
 		HasCommitted: h.signing.HasCommitted(),
 		CommitRound:  h.collector.GetCommitRound(),
 	}
@@ -162,7 +162,14 @@ func (r *Replica) findAwaitedMembers() chain.Bitmap {
 		return connected.Intersect(h.pool.Possible)
 	}
 	// A member's tick for this round can come after a quorum of commits, if its clock is slow.
-	return r.members.FindResponsive(r.tip.Header.Round)
+	awaited := r.members.FindResponsive(r.tip.Header.Round)
+	if r.tip.Incarnation == r.tip.Header.Incarnation {
+		return awaited
+	}
+	// A member is passive until it adopts the restart, which a timely one does before the seal height starts.
+	return awaited.Union(r.members.Select(func(p *peers.Peer) bool {
+		return p.IsConnected && p.Incarnation < r.tip.Incarnation && p.Status.GetSigning().GetFence() < r.tip.Incarnation
+	}))
 }
 
 // getExtraGrace returns how much longer than the grace interval the missing entries of awaited members get.

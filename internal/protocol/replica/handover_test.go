@@ -175,3 +175,14 @@ func TestApproverRestartsFromTheRoundThatNamesItsDocument(t *testing.T) {
 	)
 	requireFinalCommittee(t, runScenario(t, config))
 }
+
+func TestWaitReasonNamesAMissingCommitteeDocument(t *testing.T) {
+	config := newHandoverConfig(4, sim.ListNodes(0, 4), sim.ListNodes(0, 4))
+	config.Liveness = sim.LivenessNone
+	config.Faults[0].Nodes = []int{1, 2, 3}
+	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
+		return p.Message.GetCommittee() != nil || p.Message.GetSyncResponse() != nil
+	})
+	result := runScenario(t, config)
+	require.Contains(t, result.Nodes[0].Status.WaitReason, "hands over to committee "+result.Committees[1].Hash().String())
+}

@@ -47,6 +47,7 @@ func (r *Replica) loadRound(stored *chain.Round) {
 		transcript, _ := r.config.History.Transcript(header.Round)
 		return transcript
 	})
+	r.bases.observeRound(r.tipRound, stored)
 	r.tipRound = stored
 	if header.Height == r.tip.Header.Height+heightsPerRound {
 		r.tip = r.tip.Extend(stored, next)

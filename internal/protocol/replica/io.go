@@ -23,6 +23,9 @@ type Machine interface {
 	// SetApprovals replaces the documents that the operator approves. The driver has verified
 	// their keys. Stale and expired ones are left out of reports.
 	SetApprovals(documents []*chain.Committee)
+	// AcceptDataLoss is the operator's statement that the committee with committeeHash is still current. The member then
+	// enters its restarts although it may have lost votes or rounds, which can drop certified rounds. It lasts for this process.
+	AcceptDataLoss(committeeHash chain.Hash)
 	// Advance must follow every batch of inputs, and be called again by Output.WakeAt.
 	Advance(now Instant) *Output
 	Status() Status
@@ -32,7 +35,7 @@ type Machine interface {
 type Instant struct {
 	// Monotonic counts from an arbitrary origin in the past, and drives all timers.
 	Monotonic time.Duration
-	// Wall decides only when to tick and sample.
+	// Wall decides when to tick and sample, and sets the fence.
 	Wall time.Time
 }
 
@@ -48,24 +51,13 @@ type Config struct {
 	Sample func(pairs []string) chain.Report
 	// Random supplies salts and nonces, and never fails.
 	Random io.Reader
-	// History is read by New, and once for each missing committee document.
+	// History is read by New, once for each missing committee document, and to prove or apply a restart.
 	History History
 	// Log holds the records since the last reset. It is empty for a newly created log.
 	Log []*wire.Record
 	// IsLogLost is true if the log was missing or corrupt. The driver must leave it so until the
 	// first Output with ResetLog, or another restart would take it for intact.
 	IsLogLost bool
-	// LogLossReason, if not empty, is added to Status.WaitReason while the votes are lost.
-	LogLossReason string
-	// IsLogCopied is true if the log may be an old copy. The driver must leave it so until Status.IsRecovered.
-	IsLogCopied bool
-	// IsLogPossibleBackup narrows IsLogCopied to recreated files that the operator has not declared current.
-	IsLogPossibleBackup bool
-	// IsVoteLossOverridden is the operator's decision to vote in the round that follows History, although earlier
-	// votes may be lost. It can fork the chain.
-	IsVoteLossOverridden bool
-	// OverrideRefusal says why the driver has refused the operator's override, or is empty.
-	OverrideRefusal string
 	// CheckpointHeight is the height of the node's checkpoint, or 0. The member never votes at or below it.
 	CheckpointHeight uint64
 }
@@ -77,8 +69,12 @@ type Output struct {
 	Committees []*chain.Committee
 	// PrecedingRecords are appended to the log and synced (step 1). A certificate in Rounds may hold their votes.
 	PrecedingRecords []*wire.Record
+	// Truncation, if not nil, is applied before Rounds (step 2).
+	Truncation *Truncation
 	// Rounds are stored durably after their transcripts, and then served (step 2).
 	Rounds []Published
+	// Certificates are the verified own ones of stored bases, which had only a restart's. They are stored after Rounds (step 2).
+	Certificates []chain.CertifiedHeader
 	// Records are appended to the log and synced (step 3). With ResetLog they replace it atomically.
 	Records  []*wire.Record
 	ResetLog bool
@@ -100,7 +96,12 @@ type Output struct {
 	SampleAt time.Duration
 }
 
-// Published is a certified round. Transcript is nil if the round was synced without it.
+// Truncation removes the rounds above Height from the chain, because a restart has dropped them.
+type Truncation struct {
+	Height uint64
+}
+
+// Published is a certified round, or the base of a restart. Transcript is nil if the round was synced without it.
 type Published struct {
 	Round      *chain.Round
 	Transcript *chain.Transcript
@@ -134,6 +135,10 @@ const (
 	// EventNullification means that a view failed.
 	EventNullification EventKind = "nullification"
 	EventDecision      EventKind = "decision"
+	// EventRestart means that this member has entered the restart with the number Round.
+	EventRestart EventKind = "restart"
+	// EventIncarnation means that this node has adopted the decision of that restart.
+	EventIncarnation EventKind = "incarnation"
 	// EventDrop has one of a few fixed reasons as Detail.
 	EventDrop EventKind = "drop"
 )
@@ -184,4 +189,16 @@ type Status struct {
 	NonVoting chain.Bitmap
 	// IsBehind is true while an honest member is more than a round ahead.
 	IsBehind bool
+
+	// Fence is the highest stamp at which this process signs nothing. IsFenced means that it signs nothing in the round in progress.
+	Fence    uint64
+	IsFenced bool
+	// Fenced holds the connected members, this one included, that cannot sign in the round or the restart in progress.
+	Fenced chain.Bitmap
+	// Incarnation is that of the round in progress. EnteredRestart is the undecided restart that this member has entered, or 0.
+	Incarnation, EnteredRestart uint64
+	// LostThrough is the highest stamp of a signature that a lost log may have held, or 0 once the chain has passed it.
+	LostThrough uint64
+	// NeedsDataLossAcceptance means that this member enters no restart until the chain continues, or AcceptDataLoss is called.
+	NeedsDataLossAcceptance bool
 }

@@ -48,8 +48,8 @@ func TestRepliesAreLimitedByKind(t *testing.T) {
 
 	require.Equal(t, 4, countReplies(t, sim.ClassReveal, entryRequests...), "each entry is sent once")
 
-	recoveryRequest := &wire.Message{Height: 3, Body: &wire.Message_RecoveryRequest{RecoveryRequest: 1}}
-	require.Equal(t, 1, countReplies(t, sim.ClassRecovery, slices.Concat(syncRequests, entryRequests, []*wire.Message{recoveryRequest})...),
+	fenceRequest := &wire.Message{Height: 3, Body: &wire.Message_FenceRequest{FenceRequest: 1}}
+	require.Equal(t, 1, countReplies(t, sim.ClassFence, slices.Concat(syncRequests, entryRequests, []*wire.Message{fenceRequest})...),
 		"large replies must not use up the limit of small ones")
 }
 

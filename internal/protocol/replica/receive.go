@@ -49,19 +49,29 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 		r.answerDocumentRequest(p, body.CommitteeRequest)
 	case *wire.Message_Committee:
 		r.receiveDocument(body.Committee)
-	case *wire.Message_RecoveryRequest:
-		r.answerRecoveryRequest(p, message)
+	case *wire.Message_FenceRequest:
+		r.answerFenceRequest(p, body.FenceRequest)
+	case *wire.Message_Restart:
+		r.receiveRestartMessage(p, body.Restart)
+	case *wire.Message_IncarnationRequest:
+		r.answerIncarnationRequest(p, message)
+	case *wire.Message_IncarnationProof:
+		r.receiveIncarnationProof(p, body.IncarnationProof)
+	case *wire.Message_BaseCertificateRequest:
+		r.answerBaseRequest(p, body.BaseCertificateRequest)
+	case *wire.Message_BaseCertificate:
+		r.receiveBaseCertificate(p, body.BaseCertificate)
 	default:
 		// These messages name a height that the sender has reached.
-		p.Height = max(p.Height, message.GetHeight())
+		r.observePosition(p, message)
 		r.receiveAtHeight(p, message)
 	}
 }
 
 func (r *Replica) receiveAtHeight(p *peers.Peer, message *wire.Message) {
 	switch message.GetBody().(type) {
-	case *wire.Message_RecoveryResponse:
-		r.receiveRecoveryAnswer(p, message)
+	case *wire.Message_FenceAnswer:
+		r.receiveFenceAnswer(p, message)
 	case *wire.Message_Status:
 		r.observeStatusHeight(p, message.GetHeight())
 		r.receiveStatus(p, message)
@@ -74,13 +84,13 @@ func (r *Replica) receiveAtHeight(p *peers.Peer, message *wire.Message) {
 
 // route delivers a message to the height that it concerns, if the sender is a member there.
 func (r *Replica) route(p *peers.Peer, message *wire.Message) {
-	if message.GetHeight() > r.current.number {
+	if getNamedPosition(message).exceeds(r.getPosition()) {
 		r.buffer(p, message)
 		return
 	}
 
 	h := r.findHeight(message.GetHeight())
-	if h == nil {
+	if h == nil || message.GetIncarnation() != r.tip.Incarnation {
 		r.reportDrop(wire.DropOld)
 		return
 	}
@@ -150,21 +160,8 @@ func (r *Replica) replayBuffered(p *peers.Peer) {
 	p.BufferedSize = 0
 
 	for _, message := range messages {
-		if message.GetHeight() >= r.current.number {
+		if !r.getPosition().exceeds(getNamedPosition(message)) {
 			r.route(p, message)
-		}
-	}
-	p.IsBufferStale = p.IsBufferStale && len(p.Buffered) > 0
-}
-
-// dropStaleBuffers follows a sync. The senders may have lost their logs since, and certified the synced
-// rounds under an override. The certificates of their dropped branch would still be valid at the next heights.
-// A lost host closes no connection, but an override waits for it until the round in progress is overdue.
-func (r *Replica) dropStaleBuffers() {
-	for _, p := range r.peers.List {
-		if p.IsBufferStale || r.hasReachedOverdueTime() {
-			p.Buffered = nil
-			p.BufferedSize = 0
 		}
 	}
 }

@@ -136,7 +136,12 @@ func FuzzReceive(f *testing.F) {
 		{Height: 1<<64 - 1, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true, IsRepair: true}}},
 		{Body: &wire.Message_SyncResponse{SyncResponse: &wire.SyncResponse{Rounds: []*wire.SyncedRound{{}}, Committees: [][]byte{{0, 1}}}}},
 		{Body: &wire.Message_CommitteeRequest{CommitteeRequest: []byte{1}}},
-		{Body: &wire.Message_RecoveryResponse{RecoveryResponse: &wire.RecoveryResponse{Votes: []*wire.Vote{{}}, Commit: []byte{1}}}},
+		{Body: &wire.Message_FenceAnswer{}},
+		{Body: &wire.Message_Restart{}},
+		{Body: &wire.Message_IncarnationRequest{}},
+		{Body: &wire.Message_IncarnationProof{}},
+		{Body: &wire.Message_BaseCertificateRequest{}},
+		{Body: &wire.Message_BaseCertificate{}},
 		{Body: &wire.Message_StateRequest{StateRequest: []byte{1, 2, 3}}},
 	} {
 		encoded, err := proto.Marshal(patch)

@@ -12,6 +12,7 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
 // listCrashes returns a crash at each step of each output of the round whose seal has sealHeight.
@@ -242,14 +243,60 @@ func TestRecoveryAfterAnHourOfFailedViewsAndARestart(t *testing.T) {
 	}
 }
 
-func TestRecoveryRequestIsRepeatedWhileHeightsAdvance(t *testing.T) {
+func TestFenceRequestIsRepeatedWhileHeightsAdvance(t *testing.T) {
 	config := newLANConfig(4)
 	config.Period, config.Rounds = time.Second, 10
 	config.Faults = []sim.Fault{{At: 2500 * time.Millisecond, Duration: time.Second, Nodes: []int{3}, Effect: sim.Crash{}}}
 	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
-		return p.Class == sim.ClassRecovery && p.SentAt > 2*time.Second && p.SentAt < 5*time.Second
+		return p.Class == sim.ClassFence && p.SentAt > 2*time.Second && p.SentAt < 5*time.Second
 	})
 	result := runScenario(t, config)
 	require.False(t, result.FindRound(4).Round.Header.Counted.Has(3))
 	require.True(t, result.FindRound(7).Round.Header.Counted.Has(3))
+}
+
+// Node 0 completes round 2 with its own vote, serves it, and loses it before that vote reaches the others.
+func TestNodeThatLostAServedRoundIsNotRecoveredWithoutIt(t *testing.T) {
+	for _, isLogLost := range []bool{false, true} {
+		n := newDiskNetwork(t, 4)
+		n.isDropped = func(_, to int, message *wire.Message) bool {
+			class, _ := sim.Classify(message)
+			return to != 0 && message.GetHeight() == 4 && class >= sim.ClassProposal && class <= sim.ClassFinalization ||
+				message.GetPartialQuorum() != nil
+		}
+		require.True(t, n.runUntil(2*period, func() bool { return n.nodes[0].LatestHeight() == 4 }))
+		n.stopNodes(0)
+		n.nodes[0].rounds = n.nodes[0].rounds[:1]
+		if isLogLost {
+			n.loseLogs(0)
+		}
+
+		isDropped := n.isDropped
+		n.isDropped = func(from, _ int, message *wire.Message) bool { return isDropped(from, 1, message) }
+		n.startNodes(0)
+		isRecovered := func() bool { return n.nodes[0].machine.Status().IsRecovered }
+		require.False(t, n.runUntil(10*time.Second, isRecovered))
+		n.isDropped = nil
+		require.True(t, n.runUntil(period, isRecovered))
+		require.EqualValues(t, 4, n.nodes[0].LatestHeight())
+	}
+}
+
+// A partition leaves the original of member 0 with member 1, and a copy of its home, taken during a stop, with members 2 and 3.
+func TestCopyOfAPartitionedMemberSignsNoConflictingCommit(t *testing.T) {
+	n := newDiskNetwork(t, 4)
+	restoreDisk := n.backUpDisks(0)
+	n.isDropped = func(from, to int, message *wire.Message) bool {
+		return from < 2 != (to < 2) && message.GetStatus() == nil
+	}
+	n.runIntoRound(1)
+
+	restoreDisk()
+	n.isDropped = func(from, to int, _ *wire.Message) bool { return from == 1 || to == 1 }
+	n.startNodes(0)
+	n.runFor(5 * time.Second)
+	n.isDropped = nil
+	n.resumeNode(1)
+	n.runFor(period)
+	require.NoError(t, n.findEquivocation())
 }

@@ -2,11 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/broadcast"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/signing"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -16,7 +18,7 @@ func (r *Replica) newStatus() *wire.Message {
 		IsPassive:     r.isPassive(),
 		WallTimeMs:    r.wall.UnixMilli(),
 		TipRound:      r.tip.Header.Round,
-		SealHash:      r.current.sealHash,
+		Signing:       r.newSigningStatus(),
 		IsRevealLost:  r.isRevealLost(),
 		IsAggregator:  r.roles.IsAggregator,
 		Subscriptions: r.roles.Subscriptions,
@@ -34,7 +36,7 @@ func (r *Replica) isRevealLost() bool {
 // that their first round pulses on time.
 func (r *Replica) announceStatus() {
 	isChanged := r.announced.GetTick() != r.pacer.OwnTick() || r.announced.GetIsPassive() != r.isPassive() ||
-		r.announced.GetIsRevealLost() != r.isRevealLost()
+		r.announced.GetIsRevealLost() != r.isRevealLost() || r.hasSigningStatusChanged()
 	self := r.peers.Get(r.key)
 	if !isChanged || self == nil || !self.IsInMesh {
 		return
@@ -46,18 +48,31 @@ func (r *Replica) announceStatus() {
 	r.peers.SendToConnected(message, func(*peers.Peer) bool { return true })
 }
 
+// hasSigningStatusChanged ignores the rise of the lowest restart with each round, which the next tick announces.
+func (r *Replica) hasSigningStatusChanged() bool {
+	announced, current := r.announced.GetSigning(), r.newSigningStatus()
+	return announced.GetFence() != current.GetFence() || announced.GetPendingFence() != current.GetPendingFence() ||
+		announced.GetIsFenced() != current.GetIsFenced() || announced.GetMayLackRounds() != current.GetMayLackRounds() ||
+		announced.GetRequestedRestart() != current.GetRequestedRestart() ||
+		announced.GetEnteredRestart() != current.GetEnteredRestart() || announced.GetIsRestarting() != current.GetIsRestarting()
+}
+
 func (r *Replica) receiveStatus(p *peers.Peer, message *wire.Message) {
 	p.Status = message.GetStatus()
 	oneWayDelay := min(p.MinRoundTrip, p.RoundTrip) / 2
 	p.RecordWallOrigin(time.UnixMilli(p.Status.GetWallTimeMs()).Add(oneWayDelay - r.clock.Now - r.clockOrigin))
-	r.syncClient.ProbeFork(r.members, p, message, r.tip.Header)
+	// Across incarnations, only a dropped handover is a fork.
+	if message.GetIncarnation() == r.tip.Incarnation || r.tip.Header.IsHandover() {
+		r.syncClient.ProbeFork(r.members, p, message, r.tip.Header)
+	}
 }
 
 // Status implements Machine.
 func (r *Replica) Status() Status {
+	_, fenced := r.getSituation().ClassifyMembers()
 	return Status{
 		State:       r.findState(),
-		IsRecovered: r.recovery.IsRecovered(r.current.number),
+		IsRecovered: r.isRecovered(),
 		IsFetching:  r.syncClient.IsFetching(),
 		WaitReason:  r.explainWait(),
 		Height:      r.current.number,
@@ -67,32 +82,73 @@ func (r *Replica) Status() Status {
 		ClockOffset: r.measureClockOffset(),
 		RoundTrip:   r.members.Timing.Unit,
 		Approvals:   r.getApprovalStatus(),
-		NonVoting:   r.findNonVoting(),
+		NonVoting:   r.findNonVoting().Union(fenced),
 		IsBehind:    r.isBehind(),
+
+		Fence:                   r.signing.GetFence(r.tip.Committee),
+		IsFenced:                r.signing.GetRefusal().IsFenced(),
+		Fenced:                  fenced,
+		Incarnation:             r.tip.Incarnation,
+		EnteredRestart:          r.signing.GetEnteredRestart(),
+		LostThrough:             r.signing.GetLostThrough(),
+		NeedsDataLossAcceptance: r.signing.NeedsDataLossAcceptance(),
 	}
 }
 
+// isRecovered reports whether this node holds every round that it may have served. Its own vote can have
+// completed the price height at which the others answered.
+func (r *Replica) isRecovered() bool {
+	return r.holdsStoredRounds() && (r.current.pool.IsSeal() || r.getPosition() != r.handshake.caughtUpAt)
+}
+
+func (r *Replica) holdsStoredRounds() bool {
+	return r.isCaughtUp && r.signing.GetRefusal() != signing.RefusalBehindLog
+}
+
 func (r *Replica) explainWait() string {
-	h := r.current
-	if r.config.LogLossReason != "" && r.recovery.HasLostVotes(h.number) {
-		return r.recovery.ExplainWait(h.number) + "; " + r.config.LogLossReason
+	if block := r.current.signing.GetDecidedBlock(); block != nil && block.Round != nil {
+		return fmt.Sprintf("round %d hands over to committee %s, whose document no member has supplied yet",
+			r.current.round, block.Round.Header.NextCommitteeHash)
 	}
-	if reason := r.recovery.ExplainWait(h.number); reason != "" || h.pool.IsSeal() {
-		return reason
+	if r.members.Self < 0 && r.isCaughtUp {
+		return ""
 	}
 
-	block := h.signing.GetDecidedBlock()
-	committee := r.members.Committee
-	switch {
-	case committee.ReachesThird(committee.SumWeights(r.members.Select(h.isOnOtherSeal))):
-		return fmt.Sprintf("after an override, a third of the weight has decided another seal at height %d", h.number-1)
-	case block == nil:
-		return ""
-	case r.documents.byHash[block.Round.Header.NextCommitteeHash] == nil:
-		return fmt.Sprintf("round %d hands over to committee %s, whose document no member has supplied yet",
-			h.round, block.Round.Header.NextCommitteeHash)
+	reason := r.explainRefusal()
+	if reason != "" && slices.ContainsFunc(r.members.Peers, func(p *peers.Peer) bool {
+		return p.IsConnected && p.Height > r.current.number+heightsPerRound
+	}) {
+		return reason + "; a member reports rounds that no peer has supplied yet: if that persists, fetch them with `oracle restore`"
+	}
+	if r.signing.NeedsDataLossAcceptance() {
+		return reason + "; if the other members are no quorum, the committee restarts only after `oracle accept-data-loss`"
+	}
+	return reason
+}
+
+func (r *Replica) explainRefusal() string {
+	switch r.signing.GetRefusal() {
+	case signing.RefusalCheckpoint:
+		return fmt.Sprintf("the checkpoint has height %d, and no peer has supplied the rounds up to it yet", r.config.CheckpointHeight)
+	case signing.RefusalNoHistory:
+		return fmt.Sprintf("this member lacks rounds before round %d, which has format 1, and cannot build a header "+
+			"until it has fetched them or a round of format 2", r.tip.Header.Round)
+	case signing.RefusalHorizon:
+		if r.pacer.Pulse() < r.tip.MinRound() && r.tip.Header.Round <= r.fence.Horizon() {
+			return ""
+		}
+		return fmt.Sprintf("this member's clock is behind by over twice max_clock_skew, so it signs no round after %d", r.fence.Horizon())
+	case signing.RefusalBehindLog:
+		return fmt.Sprintf("a stored round after round %d is lost, and no peer has supplied it yet", r.tip.Header.Round)
+	case signing.RefusalRestart:
+		return fmt.Sprintf("this member has entered restart %d, and waits for its decision or for a later round", r.signing.GetEnteredRestart())
+	case signing.RefusalLostLog:
+		return fmt.Sprintf("this member has lost its log, and signs nothing until the chain has passed round %d", r.signing.GetLostThrough())
+	case signing.RefusalFence:
+		return fmt.Sprintf("this process is fenced, and signs nothing until the chain has passed round %d or the committee has restarted",
+			max(r.signing.GetFence(r.tip.Committee), r.tip.MinRound()))
 	default:
-		return fmt.Sprintf("round %d is overdue, and this node waits for a quorum to confirm its decision", h.round)
+		return ""
 	}
 }
 
@@ -103,7 +159,7 @@ func (r *Replica) findState() State {
 	}
 
 	switch header := r.tip.Header; {
-	case !r.recovery.IsDone() || r.recovery.IsHistoryMissing(r.current.number) || r.isBehind():
+	case !r.holdsStoredRounds() || r.isBehind():
 		return StateSyncing
 	// A departing member may be the only holder of the handover certificate until the new committee has certified a round.
 	case isMemberOf(header.NextCommitteeHash) || isMemberOf(header.CommitteeHash):

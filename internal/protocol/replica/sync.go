@@ -47,7 +47,7 @@ func (r *Replica) advanceSync() {
 
 	// Outsiders matter only to a node whose committee is gone.
 	needsOutsiders := sync.OnceValue(func() bool {
-		return !r.recovery.IsDone() || !r.hasResponsiveQuorum()
+		return !r.isCaughtUp || !r.hasResponsiveQuorum()
 	})
 	r.syncClient.Advance(r.members, r.tip.Header.Height+heightsPerRound, delay, needsOutsiders)
 
@@ -84,7 +84,7 @@ func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse
 	}
 
 	// Only faulty members may hold the decision of the round in progress, and the others may be no quorum without this one.
-	if first := result.Rounds[0].Round; r.isVoting() && !r.members.IsHonestMemberAbove(first.Header.Height) {
+	if first := result.Rounds[0].Round; r.isVoting() && first.IsCertified() && !r.members.IsHonestMemberAbove(first.Header.Height) {
 		decision := wire.NewCertificate(&first.Certificate, first.Header.Hash())
 		r.members.SendToMembers(r.members.Others, wire.NewCertificateMessage(first.Header.Height, decision))
 	}
@@ -101,10 +101,8 @@ func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse
 		r.publish(Published{Round: synced.Round, Transcript: synced.Transcript})
 	}
 
-	r.decided = [heightsPerRound]*height{}
-	r.dropStaleBuffers()
 	r.enterSealHeight()
-	if r.pacer.OwnTick() > r.tip.Header.Round && !r.isBehind() {
+	if r.pacer.OwnTick() >= r.tip.MinRound() && !r.isBehind() {
 		r.requestState()
 	}
 }

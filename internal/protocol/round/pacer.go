@@ -68,7 +68,7 @@ func (p *Pacer) Pulse() uint64 { return p.pulse }
 
 // Progress is the state of the chain that ticks depend on.
 type Progress struct {
-	// ParentRound is the newest published round. IsSealed means that the next one has a final seal.
+	// ParentRound is the newest published round, or the last before a restart. IsSealed means that the next one has a final seal.
 	ParentRound uint64
 	IsSealed    bool
 	// FollowsGap means that rounds were skipped before ParentRound.
@@ -91,9 +91,9 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 		p.planResume(wall, progress)
 	}
 
-	plausibleRound := p.getRoundAt(wall.Add(p.genesis.Period() + p.getClockSpread()))
+	horizon := p.GetHorizon(wall)
 	// The ticks that wrong clocks have left behind at many members would add up to a pulse in the future.
-	if p.ownTick > plausibleRound {
+	if p.ownTick > horizon {
 		p.ownTick = 0
 		p.echoRound = p.pulse
 	}
@@ -101,7 +101,7 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 	p.ownTick = max(p.ownTick, p.readClock(wall, progress))
 
 	echoRound, quorumRound := p.countTicks()
-	if echoRound > p.ownTick && echoRound <= plausibleRound {
+	if echoRound > p.ownTick && echoRound <= horizon {
 		p.ownTick = echoRound
 		_, quorumRound = p.countTicks()
 	}
@@ -397,6 +397,25 @@ func (p *Pacer) GetSampleTime(wall time.Time) time.Duration {
 		sampleAt = max(sampleAt, p.pulseAt+p.members.Timing.LateRound)
 	}
 	return max(sampleAt, p.pulseAt)
+}
+
+// GetHorizon returns the newest round that a member of any committee can have ticked, if all clocks are within the allowed skew.
+func (p *Pacer) GetHorizon(wall time.Time) uint64 {
+	return p.getRoundAt(wall.Add(p.getClockSpread() + timer.GetLead(p.genesis.Period(), chain.MaxMembers)))
+}
+
+// GetTickBound returns the highest round that this node has ticked, or could tick by its own clock.
+func (p *Pacer) GetTickBound(wall time.Time) uint64 {
+	return max(p.ownTick, p.getRoundAt(wall.Add(p.members.Timing.Lead)))
+}
+
+// GetDueRound returns the newest round that is due within the lead, and schedules a step for the next one.
+// Beyond minRound it goes only as far as the clocks of a quorum have come.
+func (p *Pacer) GetDueRound(wall time.Time, minRound uint64) uint64 {
+	limited := p.limitToQuorum(wall.Add(p.members.Timing.Lead), minRound)
+	round := min(p.getRoundAt(limited), chain.MaxRound)
+	p.members.Clock.ScheduleAt(p.toMonotonic(round+1, limited))
+	return round
 }
 
 func (p *Pacer) getRoundAt(wall time.Time) uint64 { return p.genesis.RoundAt(wall.UnixMilli()) }

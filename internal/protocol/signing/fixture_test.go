@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/protocol/recovery"
+	"github.com/pico-markets/oracle/internal/protocol/restart"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
@@ -15,80 +15,74 @@ const (
 	// observerID is the key of no member.
 	observerID = memberCount
 	nonce      = 7
+	horizon    = 5
 )
 
 // fixture runs one node at the first round, plays the other members with real keys, and acts as its disk and its Effects.
 type fixture struct {
 	*Height
-	id       int
-	state    *State
-	recovery *recovery.Recovery
-	builder  *chaintest.Builder
+	id      int
+	state   *State
+	fence   *restart.Fence
+	builder *chaintest.Builder
 	// others holds the commits and reveals of all members, from another execution.
 	others *chain.Transcript
 	round  *chain.Round
 
-	disk []*wire.Record
+	stored map[uint64]*chain.Round
+	disk   []*wire.Record
 	// sentVotes were on disk when they were sent. unsyncedVoteCount counts the others.
 	sentVotes         []*wire.Vote
 	unsyncedVoteCount int
 	evidence          []*chain.Evidence
 }
 
-// startNode returns node id before any recovery answer.
+// startNode returns node id before any fence answer.
 func startNode(id int, disk []*wire.Record, isLogLost bool) *fixture {
-	return startConfiguredNode(id, recovery.Config{Records: disk, IsLogLost: isLogLost})
+	return startConfiguredNode(id, Config{Records: disk, IsLogLost: isLogLost})
 }
 
-func startConfiguredNode(id int, config recovery.Config) *fixture {
+func startConfiguredNode(id int, config Config) *fixture {
 	f := &fixture{id: id, builder: chaintest.NewBuilder(memberCount, 1, 1000), disk: config.Records}
 	tip := f.builder.Tip
 	f.round, f.others = f.builder.Extend(chaintest.Options{})
 
-	config.PublicKey, config.Tip, config.Nonce = getKey(id), tip.Header, nonce
-	f.recovery = recovery.New(config)
-	readRandom := func(destination []byte) { rand.Read(destination) }
-	f.state = NewState(
-		Config{Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, ReadRandom: readRandom, Recovery: f.recovery},
-		tip,
-	)
-	f.Height = f.state.EnterSealHeight(chain.NewBitmap(memberCount), f)
+	f.fence = restart.NewFence(getKey(id))
+	f.fence.Observe(horizon, 0)
+	f.fence.Start(nonce)
+	config.Signer, config.Verifier, config.Fence = chaintest.NewKey(id), chain.StandardVerifier{}, f.fence
+	config.ReadRandom = func(destination []byte) { rand.Read(destination) }
+	f.stored = map[uint64]*chain.Round{0: {Header: *tip.Header}}
+	config.GetRound = func(height uint64) *chain.Round { return f.stored[height] }
+	f.state = NewState(config, tip)
+	f.Height = f.state.EnterSealHeight(tip, nil, chain.NewBitmap(memberCount), f)
 	return f
 }
 
 // newFixture returns member 0 with an empty log, ready to sign.
-func newFixture() *fixture { return startNode(0, nil, false).finishRecovery() }
+func newFixture() *fixture { return startNode(0, nil, false).finishHandshake() }
 
 // restart returns the node with the records that f has had synced.
 func (f *fixture) restart() *fixture {
 	f.syncLog()
-	return startNode(f.id, slices.Clone(f.disk), false).finishRecovery()
+	return startNode(f.id, slices.Clone(f.disk), false).finishHandshake()
 }
 
-func (f *fixture) finishRecovery() *fixture {
+func (f *fixture) finishHandshake() *fixture {
 	for member := 1; member < memberCount; member++ {
-		f.receiveAnswer(member, f.number, &wire.RecoveryResponse{})
+		f.fence.ReceiveAnswer(getKey(member), &wire.FenceAnswer{Nonce: nonce, StartHorizon: 1})
 	}
-	f.AdvanceRecovery(false)
 	return f
 }
 
 func getKey(id int) chain.MemberKey { return chaintest.NewKey(id).PublicKey() }
 
-func (f *fixture) receiveAnswer(id int, height uint64, answer *wire.RecoveryResponse) bool {
-	answer.Nonce = nonce
-	return f.ReceiveRecoveryAnswer(
-		getKey(id),
-		&wire.Message{Height: height, Body: &wire.Message_RecoveryResponse{RecoveryResponse: answer}},
-	)
-}
-
 func (f *fixture) syncLog() {
-	records, isReset := f.recovery.TakeWrites()
-	if isReset {
+	writes := f.state.TakeWrites()
+	if writes.IsReplacement {
 		f.disk = nil
 	}
-	f.disk = append(f.disk, records...)
+	f.disk = append(f.disk, writes.Records...)
 }
 
 func (f *fixture) commitReport(round uint64) bool {

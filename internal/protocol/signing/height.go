@@ -7,11 +7,10 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/consensus"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
-	"github.com/pico-markets/oracle/internal/protocol/recovery"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// Effects receives what a height signs and learns. The caller syncs recovery.Log.TakeWrites before it sends any message.
+// Effects receives what a height signs and learns. The caller syncs State.TakeWrites before it sends any message.
 type Effects interface {
 	// SendVote gets an own vote, whose record is among the writes.
 	SendVote(vote *wire.Vote)
@@ -29,7 +28,7 @@ type Height struct {
 	Pool      *pool.Pool
 	Agreement *consensus.Instance
 
-	config    Config
+	state     *State
 	tip       chain.Tip
 	number    uint64
 	offenders chain.Bitmap
@@ -41,16 +40,24 @@ type Height struct {
 	// ownEntry is the own commit or reveal, if Pool has accepted it.
 	ownEntry     []byte
 	loggedBlocks map[chain.Hash]bool
+
+	// These are set only at a price height. round is the seal's.
+	round            uint64
+	sealFinalization *wire.Certificate
+	// completeBlock counts every sealed member. It is nil until listBallots has built it.
+	completeBlock *pool.Block
+	// finalized is the highest notarization for which this member has cast finalize, or nil.
+	finalized *consensus.Certificate
 }
 
 func (s *State) newHeight(number uint64, entries *pool.Pool, offenders chain.Bitmap, effects Effects) *Height {
 	h := &Height{
 		Pool:         entries,
-		config:       s.config,
+		state:        s,
 		tip:          s.tip,
 		number:       number,
 		offenders:    offenders,
-		self:         s.findSelf(),
+		self:         s.self,
 		loggedBlocks: map[chain.Hash]bool{},
 	}
 	h.Agreement = consensus.New(consensus.Config{
@@ -65,11 +72,14 @@ func (s *State) newHeight(number uint64, entries *pool.Pool, offenders chain.Bit
 		Effects:   recorder{Effects: effects, height: h},
 		Offenders: offenders,
 	})
+	s.current = h
 	return h
 }
 
 // canSign is false for an observer, and wherever this member may have signed something that it does not know.
-func (h *Height) canSign() bool { return h.self >= 0 && h.config.Recovery.CanVote(h.number) }
+func (h *Height) canSign() bool {
+	return h.self >= 0 && h.state.current == h && h.state.GetRefusal() == NoRefusal
+}
 
 // HasCommitted reports whether this member has signed a commit at this height, also before a restart.
 func (h *Height) HasCommitted() bool { return h.ownCommit != nil }
@@ -80,24 +90,24 @@ func (h *Height) GetOwnEntry() []byte { return h.ownEntry }
 // Commit signs and logs the commit to report for round, and reports whether the rules allowed it. It sets
 // the report's member and salt. GetOwnEntry then returns the commit.
 func (h *Height) Commit(round uint64, report chain.Reveal) bool {
-	if !h.Pool.IsSeal() || h.HasCommitted() || !h.canSign() {
+	if !h.Pool.IsSeal() || h.HasCommitted() || !h.canSign() || round > h.state.config.Fence.Horizon() {
 		return false
 	}
 
 	report.Member = h.self
-	h.config.ReadRandom(report.Salt[:])
+	h.state.config.ReadRandom(report.Salt[:])
 	// A round's timestamp is the median of these times. The cap keeps late samples from lending theirs to
 	// prices that other members took when the round was due.
 	report.SampledAtMs = min(report.SampledAtMs, h.tip.Genesis.SampleTimeMs(round))
 
-	commit := h.tip.SignCommit(h.config.Signer, round, &report)
+	commit := h.tip.SignCommit(h.state.config.Signer, round, &report)
 	h.logCommit(&wire.OwnCommit{Commit: commit.Encode(), Reveal: report.Encode()})
 	return true
 }
 
 func (h *Height) logCommit(commit *wire.OwnCommit) {
 	h.ownCommit = commit
-	h.config.Recovery.Append(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: commit}})
+	h.state.log.appendRecord(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: commit}})
 	h.addOwnEntry(commit.GetCommit())
 }
 
@@ -111,7 +121,8 @@ func (h *Height) Freeze(members chain.Bitmap) bool {
 		return false
 	}
 
-	h.config.Recovery.Append(recovery.NewFrozenRecord(h.number, block))
+	frozen := block.Describe(func(*pool.Entry) bool { return true })
+	h.state.log.appendRecord(&wire.Record{Height: h.number, Body: &wire.Record_Frozen{Frozen: frozen}})
 	h.loggedBlocks[block.Hash] = true
 	h.Agreement.Freeze(block)
 	return true

@@ -30,8 +30,8 @@ func TestNoCommitIsSignedAtAPriceHeight(t *testing.T) {
 func TestNodeThatMayNotVoteNeitherCommitsNorFreezes(t *testing.T) {
 	for name, f := range map[string]*fixture{
 		"before the answers": startNode(0, nil, false),
-		"with a lost log":    startNode(0, nil, true).finishRecovery(),
-		"observer":           startNode(observerID, nil, false).finishRecovery(),
+		"with a lost log":    startNode(0, nil, true).finishHandshake(),
+		"observer":           startNode(observerID, nil, false).finishHandshake(),
 	} {
 		f.addCommits(1, 2, 3)
 		require.False(t, f.commitReport(1), name)

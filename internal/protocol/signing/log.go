@@ -4,103 +4,140 @@ import (
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/protocol/pool"
-	"github.com/pico-markets/oracle/internal/protocol/recovery"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// recorder implements consensus.Effects. It logs each vote and certificate before it passes that to Effects.
-type recorder struct {
-	Effects
-	height *Height
+// promises are the content of the log's start record.
+type promises struct {
+	publicKey chain.MemberKey
+	// The other records belong to the instance with this seal height, stamp and incarnation, after the header of parentHash.
+	height, stamp, incarnation uint64
+	parentHash                 chain.Hash
+	isClosed                   bool
+	restartDecision            *wire.BallotProof
+	enteredRestart             uint64
+	// restartCommitteeHash names the committee of enteredRestart and of the logged ballot.
+	restartCommitteeHash chain.Hash
+	lostThrough          uint64
 }
 
-func (r recorder) RecordVote(vote *wire.Vote, block *pool.Block) {
-	h := r.height
-	if block != nil {
-		h.logBlock(block)
-	}
-	h.config.Recovery.Append(&wire.Record{Height: h.number, Body: &wire.Record_Vote{Vote: vote}})
-	r.SendVote(vote)
+// log is this process's view of the write-ahead log, which holds the promises and the round in progress.
+type log struct {
+	promises
+	// ballot is the highest one that this member has voted for in a restart, or in format 1. It may be nil.
+	ballot *wire.BallotProof
+	// records are those of the instance, as far as they are synced by the end of this step.
+	records []*wire.Record
+	// deferred records justify no message that was sent yet, and wait for the next sync.
+	deferred []*wire.Record
+	// unwritten records are synced before this step's messages are sent. With isReplaced, the whole log is.
+	unwritten  []*wire.Record
+	isReplaced bool
+	// preceding records were dropped before they were written.
+	preceding []*wire.Record
 }
 
-func (r recorder) RecordCertificate(certificate *wire.Certificate) {
-	h := r.height
-	h.config.Recovery.Defer(&wire.Record{Height: h.number, Body: &wire.Record_Certificate{Certificate: certificate}})
-	r.ForwardCertificate(certificate)
+// NewInitialRecord returns the only record in the log of a key that has never run.
+func NewInitialRecord(key chain.MemberKey) *wire.Record {
+	return &wire.Record{Body: &wire.Record_Start{Start: &wire.LogStart{PublicKey: key[:]}}}
 }
 
-// logBlock defers a record of block, unless the log holds it already.
-func (h *Height) logBlock(block *pool.Block) {
-	if h.loggedBlocks[block.Hash] {
-		return
+// findStart returns the start record that counts, or nil.
+func findStart(records []*wire.Record) *wire.Record {
+	for _, record := range slices.Backward(records) {
+		if record.GetStart() != nil {
+			return record
+		}
 	}
-	h.loggedBlocks[block.Hash] = true
-	h.config.Recovery.Defer(recovery.NewBlockRecord(h.number, block, h.Agreement.Frozen(), h.Pool))
+	return nil
 }
 
-// replayLog restores the height from the records that were written before the restart.
-func (h *Height) replayLog() {
-	records := h.config.Recovery.TakeRecords(h.number)
-	if slices.ContainsFunc(records, h.isCommitOfOtherBranch) {
-		h.config.Recovery.AbandonBranch(h.number, h.tip.Header.Hash())
-		return
-	}
-
-	// Logged blocks leave out the frozen entries, so those must be the first in Pool.
-	frozenIndex := slices.IndexFunc(records, func(record *wire.Record) bool { return record.GetFrozen() != nil })
-	if frozenIndex >= 0 {
-		h.restoreFrozenSet(records[frozenIndex].GetFrozen())
-	}
+func (l *log) load(records []*wire.Record) {
+	startRecord := findStart(records)
+	start := startRecord.GetStart()
+	l.height, l.stamp, l.incarnation = startRecord.GetHeight(), start.GetStamp(), start.GetIncarnation()
+	l.isClosed, l.restartDecision = start.GetIsClosed(), start.GetRestartDecision()
+	l.enteredRestart, l.lostThrough = start.GetEnteredRestart(), start.GetLostThrough()
+	copy(l.parentHash[:], start.GetParentHash())
+	copy(l.restartCommitteeHash[:], start.GetRestartCommitteeHash())
 
 	for _, record := range records {
 		switch body := record.GetBody().(type) {
-		case *wire.Record_OwnCommit:
-			h.ownCommit = body.OwnCommit
-			h.addOwnEntry(body.OwnCommit.GetCommit())
-		case *wire.Record_Block:
-			h.restoreBlock(body.Block)
-		case *wire.Record_Certificate:
-			h.Agreement.RestoreCertificate(body.Certificate)
-		case *wire.Record_Vote:
-			h.restoreVote(body.Vote)
+		case *wire.Record_Start:
+		case *wire.Record_Ballot:
+			l.ballot = body.Ballot
+		default:
+			l.records = append(l.records, record)
 		}
 	}
 }
 
-// isCommitOfOtherBranch finds the records of a dropped branch in a log that names no parent: the tip has passed their round.
-func (h *Height) isCommitOfOtherBranch(record *wire.Record) bool {
-	commit, err := chain.DecodeCommit(record.GetOwnCommit().GetCommit())
-	return err == nil && commit.Round <= h.tip.Header.Round
+// newStartRecord has a value receiver, so that the record shares no memory with later promises.
+func (p promises) newStartRecord() *wire.Record {
+	start := &wire.LogStart{
+		PublicKey: p.publicKey[:], ParentHash: p.parentHash[:], Stamp: p.stamp, Incarnation: p.incarnation,
+		IsClosed: p.isClosed, RestartDecision: p.restartDecision,
+		EnteredRestart: p.enteredRestart, RestartCommitteeHash: p.restartCommitteeHash[:], LostThrough: p.lostThrough,
+	}
+	return &wire.Record{Height: p.height, Body: &wire.Record_Start{Start: start}}
 }
 
-// restoreFrozenSet treats a set that cannot be rebuilt as lost votes: freezing another
-// one would void the inclusion rule of the votes that were cast.
-func (h *Height) restoreFrozenSet(description *wire.Block) {
-	block := h.restoreBlock(description)
-	if block == nil {
-		h.config.Recovery.MarkVotesLost()
-		return
-	}
-	h.Agreement.Freeze(block)
+func (l *log) newBallotRecord() *wire.Record {
+	return &wire.Record{Height: l.height, Body: &wire.Record_Ballot{Ballot: l.ballot}}
 }
 
-// restoreBlock returns the block of description, or nil if it cannot be rebuilt.
-func (h *Height) restoreBlock(description *wire.Block) *pool.Block {
-	if !description.IsWellFormed(len(h.tip.Committee.Members)) {
-		return nil
-	}
+// writePromises has the changed promises synced before this step's messages are sent.
+func (l *log) writePromises() { l.unwritten = append(l.unwritten, l.newStartRecord()) }
 
-	block := h.Pool.Resolve(&pool.Candidate{Description: description})
-	if block != nil {
-		h.loggedBlocks[block.Hash] = true
-	}
-	return block
+// writeBallot has proof synced before this step's messages are sent.
+func (l *log) writeBallot(proof *wire.BallotProof) {
+	l.ballot = proof
+	l.unwritten = append(l.unwritten, l.newBallotRecord())
 }
 
-func (h *Height) restoreVote(message *wire.Vote) {
-	_, ok := message.Parse()
-	if ok && h.self >= 0 {
-		h.Agreement.RestoreVote(message)
+// appendRecord has record, and all deferred ones, synced before this step's messages are sent.
+func (l *log) appendRecord(record *wire.Record) {
+	l.deferRecord(record)
+	l.records = append(l.records, l.deferred...)
+	l.unwritten = append(l.unwritten, l.deferred...)
+	l.deferred = nil
+}
+
+// deferRecord has record synced with the next one that is appended.
+func (l *log) deferRecord(record *wire.Record) { l.deferred = append(l.deferred, record) }
+
+// startInstance drops the records of the previous instance. The driver stores the round of tip first.
+func (l *log) startInstance(tip *chain.Tip) {
+	for _, record := range l.unwritten {
+		// A start record may name a round that is not stored yet.
+		if record.GetStart() == nil && !l.isReplaced {
+			l.preceding = append(l.preceding, record)
+		}
 	}
+	l.height, l.stamp, l.incarnation, l.parentHash = tip.SealHeight(), tip.MinRound(), tip.Incarnation, tip.Header.Hash()
+	l.isClosed, l.isReplaced = false, true
+	l.records, l.deferred, l.unwritten = nil, nil, nil
+}
+
+// Writes are the changes of one step to the write-ahead log.
+type Writes struct {
+	// Preceding records are synced before the step's rounds are stored, whose certificates may hold those votes.
+	Preceding []*wire.Record
+	// Records are synced before the step's messages are sent. With IsReplacement they replace the log.
+	Records       []*wire.Record
+	IsReplacement bool
+}
+
+// TakeWrites returns the writes since the last call.
+func (s *State) TakeWrites() Writes {
+	l := &s.log
+	writes := Writes{Preceding: l.preceding, Records: l.unwritten, IsReplacement: l.isReplaced}
+	if l.isReplaced {
+		writes.Records = append([]*wire.Record{l.newStartRecord()}, l.records...)
+		if l.ballot != nil {
+			writes.Records = append(writes.Records, l.newBallotRecord())
+		}
+	}
+	l.preceding, l.unwritten, l.isReplaced = nil, nil, false
+	return writes
 }

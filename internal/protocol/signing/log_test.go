@@ -49,7 +49,7 @@ func TestUnrestorableFrozenSetIsALossOfVotes(t *testing.T) {
 		damage(f.disk[slices.IndexFunc(f.disk, func(record *wire.Record) bool { return record.GetFrozen() != nil })].GetFrozen())
 		restarted := f.restart()
 		restarted.addCommits(0, 1, 2, 3)
-		require.True(t, restarted.recovery.HasLostVotes(1), name)
+		require.True(t, restarted.state.NeedsDataLossAcceptance(), name)
 		require.False(t, restarted.Freeze(restarted.Pool.Members), name)
 	}
 }
@@ -88,15 +88,4 @@ func TestCommitOfAnotherKeyIsNoOwnEntry(t *testing.T) {
 	f.syncLog()
 	f.disk[0].GetStart().PublicKey = nil
 	require.Nil(t, startNode(1, f.disk, false).GetOwnEntry())
-}
-
-// Release 4f00945 kept such a commit after an override, in a log that names no parent.
-func TestCommitForARoundThatTheTipHasReachedIsDropped(t *testing.T) {
-	f := newFixture()
-	f.commitReport(0)
-	f.Agreement.Nullify()
-	restarted := f.restart()
-	require.Empty(t, restarted.Agreement.DescribeState())
-	require.True(t, restarted.commitReport(1))
-	require.Equal(t, restarted.GetOwnEntry(), restarted.restart().GetOwnEntry())
 }

@@ -94,7 +94,7 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 	unit := min(max(roundTrip, min(minRoundTrip, period/4)), maxRoundTrip) + margin
 	return Timing{
 		Unit:            unit,
-		Lead:            min(max(baseLead, leadPerMember*members), period/3),
+		Lead:            GetLead(period, memberCount),
 		CatchUp:         min(12*unit, period/8),
 		HandoverCatchUp: min(12*unit, period/2),
 		MaxCatchUp:      period / 2,
@@ -135,8 +135,17 @@ func (t Timing) GetWithheldTransferTime(memberCount, pairCount int) time.Duratio
 // GetMaxPairGrace bounds a height's further wait for entries that a minority of the pairs needs. The waits of both heights and
 // the slowest round under attack fit in the half period that a slow clock leaves, so it is zero for short periods and large rounds.
 func (t Timing) GetMaxPairGrace(memberCount, pairCount int) time.Duration {
-	slowestRound := StalledUnitCount*t.Unit + 2*withheldTransferCount*t.GetRevealTransferTime(memberCount, pairCount)
-	return min(max(t.period/2-slowestRound, 0)/2, t.period/10)
+	return min(max(t.period/2-t.GetSlowestRound(memberCount, pairCount), 0)/2, t.period/10)
+}
+
+// GetSlowestRound returns a time that is longer than any round under attack.
+func (t Timing) GetSlowestRound(memberCount, pairCount int) time.Duration {
+	return StalledUnitCount*t.Unit + 2*withheldTransferCount*t.GetRevealTransferTime(memberCount, pairCount)
+}
+
+// GetLead returns how long before its sample time a committee of memberCount ticks a round.
+func GetLead(period time.Duration, memberCount int) time.Duration {
+	return min(max(baseLead, leadPerMember*time.Duration(memberCount)), period/3)
 }
 
 // GetCatchUpTime returns CatchUp, plus the time that a flooded peer needs to serve a large round of pairCount pairs.

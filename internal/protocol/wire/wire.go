@@ -8,10 +8,25 @@ func (m *Message) IsBulk() bool {
 	switch m.GetBody().(type) {
 	case *Message_Entry:
 		return !IsSealHeight(m.GetHeight())
-	case *Message_Block, *Message_SyncResponse, *Message_Committee:
+	case *Message_Block:
 		return true
 	default:
-		return false
+		return m.IsLargeReply()
+	}
+}
+
+// IsLargeReply reports whether m may exceed the transport's size limit, because its receiver has asked for it.
+func (m *Message) IsLargeReply() bool {
+	return m.GetSyncResponse() != nil || m.GetCommittee() != nil || m.GetIncarnationProof() != nil || m.GetRestart().GetBallotProof() != nil
+}
+
+// ExpectsLargeReply reports whether the answer to m satisfies IsLargeReply.
+func (m *Message) ExpectsLargeReply() bool {
+	switch m.GetBody().(type) {
+	case *Message_SyncRequest, *Message_CommitteeRequest, *Message_IncarnationRequest:
+		return true
+	default:
+		return m.GetRestart().GetBallotRequest() != nil
 	}
 }
 

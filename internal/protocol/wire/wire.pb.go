@@ -29,6 +29,8 @@ type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The height that the body concerns; otherwise the sender's height in progress.
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The incarnation of the sender's height in progress.
+	Incarnation uint64 `protobuf:"varint,24,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Status
@@ -44,12 +46,17 @@ type Message struct {
 	//	*Message_SyncResponse
 	//	*Message_CommitteeRequest
 	//	*Message_Committee
-	//	*Message_RecoveryRequest
-	//	*Message_RecoveryResponse
 	//	*Message_StateRequest
 	//	*Message_Nomination
 	//	*Message_RelayRequest
 	//	*Message_PartialQuorum
+	//	*Message_FenceRequest
+	//	*Message_FenceAnswer
+	//	*Message_Restart
+	//	*Message_IncarnationRequest
+	//	*Message_IncarnationProof
+	//	*Message_BaseCertificateRequest
+	//	*Message_BaseCertificate
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -88,6 +95,13 @@ func (*Message) Descriptor() ([]byte, []int) {
 func (x *Message) GetHeight() uint64 {
 	if x != nil {
 		return x.Height
+	}
+	return 0
+}
+
+func (x *Message) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -216,24 +230,6 @@ func (x *Message) GetCommittee() []byte {
 	return nil
 }
 
-func (x *Message) GetRecoveryRequest() uint64 {
-	if x != nil {
-		if x, ok := x.Body.(*Message_RecoveryRequest); ok {
-			return x.RecoveryRequest
-		}
-	}
-	return 0
-}
-
-func (x *Message) GetRecoveryResponse() *RecoveryResponse {
-	if x != nil {
-		if x, ok := x.Body.(*Message_RecoveryResponse); ok {
-			return x.RecoveryResponse
-		}
-	}
-	return nil
-}
-
 func (x *Message) GetStateRequest() []byte {
 	if x != nil {
 		if x, ok := x.Body.(*Message_StateRequest); ok {
@@ -265,6 +261,69 @@ func (x *Message) GetPartialQuorum() *PartialQuorum {
 	if x != nil {
 		if x, ok := x.Body.(*Message_PartialQuorum); ok {
 			return x.PartialQuorum
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetFenceRequest() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Message_FenceRequest); ok {
+			return x.FenceRequest
+		}
+	}
+	return 0
+}
+
+func (x *Message) GetFenceAnswer() *FenceAnswer {
+	if x != nil {
+		if x, ok := x.Body.(*Message_FenceAnswer); ok {
+			return x.FenceAnswer
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetRestart() *RestartMessage {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Restart); ok {
+			return x.Restart
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetIncarnationRequest() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Message_IncarnationRequest); ok {
+			return x.IncarnationRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetIncarnationProof() *BallotProof {
+	if x != nil {
+		if x, ok := x.Body.(*Message_IncarnationProof); ok {
+			return x.IncarnationProof
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetBaseCertificateRequest() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Message_BaseCertificateRequest); ok {
+			return x.BaseCertificateRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetBaseCertificate() *Certificate {
+	if x != nil {
+		if x, ok := x.Body.(*Message_BaseCertificate); ok {
+			return x.BaseCertificate
 		}
 	}
 	return nil
@@ -335,15 +394,6 @@ type Message_Committee struct {
 	Committee []byte `protobuf:"bytes,14,opt,name=committee,proto3,oneof"`
 }
 
-type Message_RecoveryRequest struct {
-	// A nonce that the response repeats.
-	RecoveryRequest uint64 `protobuf:"fixed64,15,opt,name=recovery_request,json=recoveryRequest,proto3,oneof"`
-}
-
-type Message_RecoveryResponse struct {
-	RecoveryResponse *RecoveryResponse `protobuf:"bytes,16,opt,name=recovery_response,json=recoveryResponse,proto3,oneof"`
-}
-
 type Message_StateRequest struct {
 	// A bitmap of the entries that the sender holds. The answer is the peer's status and what it
 	// has broadcast at that height, or the certificate that decided it.
@@ -362,6 +412,37 @@ type Message_RelayRequest struct {
 
 type Message_PartialQuorum struct {
 	PartialQuorum *PartialQuorum `protobuf:"bytes,23,opt,name=partial_quorum,json=partialQuorum,proto3,oneof"`
+}
+
+type Message_FenceRequest struct {
+	// A nonce that the answer repeats.
+	FenceRequest uint64 `protobuf:"fixed64,25,opt,name=fence_request,json=fenceRequest,proto3,oneof"`
+}
+
+type Message_FenceAnswer struct {
+	FenceAnswer *FenceAnswer `protobuf:"bytes,26,opt,name=fence_answer,json=fenceAnswer,proto3,oneof"`
+}
+
+type Message_Restart struct {
+	Restart *RestartMessage `protobuf:"bytes,27,opt,name=restart,proto3,oneof"`
+}
+
+type Message_IncarnationRequest struct {
+	// The hash of the sender's tip. The answer proves the first restart above the sender's incarnation.
+	IncarnationRequest []byte `protobuf:"bytes,28,opt,name=incarnation_request,json=incarnationRequest,proto3,oneof"`
+}
+
+type Message_IncarnationProof struct {
+	IncarnationProof *BallotProof `protobuf:"bytes,29,opt,name=incarnation_proof,json=incarnationProof,proto3,oneof"`
+}
+
+type Message_BaseCertificateRequest struct {
+	// The hash of a restart's base, whose own certificate the sender lacks.
+	BaseCertificateRequest []byte `protobuf:"bytes,30,opt,name=base_certificate_request,json=baseCertificateRequest,proto3,oneof"`
+}
+
+type Message_BaseCertificate struct {
+	BaseCertificate *Certificate `protobuf:"bytes,31,opt,name=base_certificate,json=baseCertificate,proto3,oneof"`
 }
 
 func (*Message_Status) isMessage_Body() {}
@@ -390,10 +471,6 @@ func (*Message_CommitteeRequest) isMessage_Body() {}
 
 func (*Message_Committee) isMessage_Body() {}
 
-func (*Message_RecoveryRequest) isMessage_Body() {}
-
-func (*Message_RecoveryResponse) isMessage_Body() {}
-
 func (*Message_StateRequest) isMessage_Body() {}
 
 func (*Message_Nomination) isMessage_Body() {}
@@ -402,11 +479,25 @@ func (*Message_RelayRequest) isMessage_Body() {}
 
 func (*Message_PartialQuorum) isMessage_Body() {}
 
+func (*Message_FenceRequest) isMessage_Body() {}
+
+func (*Message_FenceAnswer) isMessage_Body() {}
+
+func (*Message_Restart) isMessage_Body() {}
+
+func (*Message_IncarnationRequest) isMessage_Body() {}
+
+func (*Message_IncarnationProof) isMessage_Body() {}
+
+func (*Message_BaseCertificateRequest) isMessage_Body() {}
+
+func (*Message_BaseCertificate) isMessage_Body() {}
+
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The round that the sender has ticked. It replaces the earlier tick, also a higher one.
 	Tick uint64 `protobuf:"varint,1,opt,name=tick,proto3" json:"tick,omitempty"`
-	// The sender will not commit for now: it is recovering, catching up or has lost votes.
+	// The sender will not commit for now: it is fenced or catching up.
 	IsPassive  bool  `protobuf:"varint,2,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
 	WallTimeMs int64 `protobuf:"varint,3,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
 	// The sender asks for every vote of the leaderless views.
@@ -414,10 +505,9 @@ type Status struct {
 	// A bitmap of up to 8 members. The heaviest live ones get every vote of those views, and forward the certificates to the sender.
 	Subscriptions []byte `protobuf:"bytes,7,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	// The sender's newest published round.
-	TipRound uint64 `protobuf:"varint,8,opt,name=tip_round,json=tipRound,proto3" json:"tip_round,omitempty"`
-	// The seal that the sender has decided after tip_round, if any.
-	SealHash []byte `protobuf:"bytes,15,opt,name=seal_hash,json=sealHash,proto3" json:"seal_hash,omitempty"`
-	// That seal has a commit of the sender, whose log lacks the reveal.
+	TipRound uint64         `protobuf:"varint,8,opt,name=tip_round,json=tipRound,proto3" json:"tip_round,omitempty"`
+	Signing  *SigningStatus `protobuf:"bytes,9,opt,name=signing,proto3" json:"signing,omitempty"`
+	// The decided seal has a commit of the sender, whose log lacks the reveal.
 	IsRevealLost  bool `protobuf:"varint,16,opt,name=is_reveal_lost,json=isRevealLost,proto3" json:"is_reveal_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -495,9 +585,9 @@ func (x *Status) GetTipRound() uint64 {
 	return 0
 }
 
-func (x *Status) GetSealHash() []byte {
+func (x *Status) GetSigning() *SigningStatus {
 	if x != nil {
-		return x.SealHash
+		return x.Signing
 	}
 	return nil
 }
@@ -505,6 +595,122 @@ func (x *Status) GetSealHash() []byte {
 func (x *Status) GetIsRevealLost() bool {
 	if x != nil {
 		return x.IsRevealLost
+	}
+	return false
+}
+
+// SigningStatus says where the sender may sign. All numbers are rounds.
+type SigningStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first bytes of the hash of the sender's committee.
+	CommitteeTag uint32 `protobuf:"fixed32,1,opt,name=committee_tag,json=committeeTag,proto3" json:"committee_tag,omitempty"`
+	// The sender signs in no instance whose stamp is at most this.
+	Fence uint64 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The same under the pending committee.
+	PendingFence uint64 `protobuf:"varint,3,opt,name=pending_fence,json=pendingFence,proto3" json:"pending_fence,omitempty"`
+	// The sender signs nothing more in the round that follows its tip.
+	IsFenced bool `protobuf:"varint,4,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	// The lowest restart that the sender can enter, or 0 if it may have lost a ballot.
+	MinRestart       uint64 `protobuf:"varint,5,opt,name=min_restart,json=minRestart,proto3" json:"min_restart,omitempty"`
+	RequestedRestart uint64 `protobuf:"varint,6,opt,name=requested_restart,json=requestedRestart,proto3" json:"requested_restart,omitempty"`
+	// The undecided restart that the sender has entered, or 0. It votes there only if is_restarting.
+	EnteredRestart uint64 `protobuf:"varint,7,opt,name=entered_restart,json=enteredRestart,proto3" json:"entered_restart,omitempty"`
+	IsRestarting   bool   `protobuf:"varint,8,opt,name=is_restarting,json=isRestarting,proto3" json:"is_restarting,omitempty"`
+	// The sender is a member whose height may have gone back.
+	MayLackRounds bool `protobuf:"varint,9,opt,name=may_lack_rounds,json=mayLackRounds,proto3" json:"may_lack_rounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SigningStatus) Reset() {
+	*x = SigningStatus{}
+	mi := &file_wire_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SigningStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SigningStatus) ProtoMessage() {}
+
+func (x *SigningStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SigningStatus.ProtoReflect.Descriptor instead.
+func (*SigningStatus) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SigningStatus) GetCommitteeTag() uint32 {
+	if x != nil {
+		return x.CommitteeTag
+	}
+	return 0
+}
+
+func (x *SigningStatus) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *SigningStatus) GetPendingFence() uint64 {
+	if x != nil {
+		return x.PendingFence
+	}
+	return 0
+}
+
+func (x *SigningStatus) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
+}
+
+func (x *SigningStatus) GetMinRestart() uint64 {
+	if x != nil {
+		return x.MinRestart
+	}
+	return 0
+}
+
+func (x *SigningStatus) GetRequestedRestart() uint64 {
+	if x != nil {
+		return x.RequestedRestart
+	}
+	return 0
+}
+
+func (x *SigningStatus) GetEnteredRestart() uint64 {
+	if x != nil {
+		return x.EnteredRestart
+	}
+	return 0
+}
+
+func (x *SigningStatus) GetIsRestarting() bool {
+	if x != nil {
+		return x.IsRestarting
+	}
+	return false
+}
+
+func (x *SigningStatus) GetMayLackRounds() bool {
+	if x != nil {
+		return x.MayLackRounds
 	}
 	return false
 }
@@ -524,7 +730,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_wire_proto_msgTypes[2]
+	mi := &file_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +742,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[2]
+	mi := &file_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +755,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{2}
+	return file_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Block) GetHash() []byte {
@@ -591,7 +797,7 @@ type Nomination struct {
 
 func (x *Nomination) Reset() {
 	*x = Nomination{}
-	mi := &file_wire_proto_msgTypes[3]
+	mi := &file_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +809,7 @@ func (x *Nomination) String() string {
 func (*Nomination) ProtoMessage() {}
 
 func (x *Nomination) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[3]
+	mi := &file_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +822,7 @@ func (x *Nomination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nomination.ProtoReflect.Descriptor instead.
 func (*Nomination) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{3}
+	return file_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Nomination) GetView() uint32 {
@@ -643,7 +849,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +861,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +874,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{4}
+	return file_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Proposal) GetView() uint32 {
@@ -700,7 +906,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +918,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +931,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{5}
+	return file_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Vote) GetKind() uint32 {
@@ -769,7 +975,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +987,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +1000,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{6}
+	return file_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Certificate) GetKind() uint32 {
@@ -847,7 +1053,7 @@ type PartialQuorum struct {
 
 func (x *PartialQuorum) Reset() {
 	*x = PartialQuorum{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1065,7 @@ func (x *PartialQuorum) String() string {
 func (*PartialQuorum) ProtoMessage() {}
 
 func (x *PartialQuorum) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1078,7 @@ func (x *PartialQuorum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialQuorum.ProtoReflect.Descriptor instead.
 func (*PartialQuorum) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PartialQuorum) GetKind() uint32 {
@@ -924,7 +1130,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1142,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1155,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SyncRequest) GetWithTranscripts() bool {
@@ -985,7 +1191,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1203,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1216,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SyncResponse) GetRounds() []*SyncedRound {
@@ -1045,7 +1251,7 @@ type SyncedRound struct {
 
 func (x *SyncedRound) Reset() {
 	*x = SyncedRound{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1263,7 @@ func (x *SyncedRound) String() string {
 func (*SyncedRound) ProtoMessage() {}
 
 func (x *SyncedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1276,7 @@ func (x *SyncedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncedRound.ProtoReflect.Descriptor instead.
 func (*SyncedRound) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SyncedRound) GetRound() []byte {
@@ -1087,37 +1293,32 @@ func (x *SyncedRound) GetTranscript() []byte {
 	return nil
 }
 
-type RecoveryResponse struct {
+type FenceAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// The sender's log is missing or provably old.
-	HasLostVotes bool `protobuf:"varint,2,opt,name=has_lost_votes,json=hasLostVotes,proto3" json:"has_lost_votes,omitempty"`
-	// The requester's own votes and commit at the message's height, as far as the sender holds them.
-	Votes  []*Vote `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
-	Commit []byte  `protobuf:"bytes,4,opt,name=commit,proto3" json:"commit,omitempty"`
-	// The sender's log is a copy or its loss is overridden, and its own handshake has not ended.
-	IsUnconfirmed bool `protobuf:"varint,5,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
-	// The newest round that the sender has decided. It is stored if its height is below the message's.
-	RoundHash     []byte `protobuf:"bytes,6,opt,name=round_hash,json=roundHash,proto3" json:"round_hash,omitempty"`
+	// The highest round that the sender's process has ticked, requested or seen due.
+	TickBound uint64 `protobuf:"varint,2,opt,name=tick_bound,json=tickBound,proto3" json:"tick_bound,omitempty"`
+	// The highest horizon at which that process has started, or seen its clock step forward.
+	StartHorizon  uint64 `protobuf:"varint,3,opt,name=start_horizon,json=startHorizon,proto3" json:"start_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecoveryResponse) Reset() {
-	*x = RecoveryResponse{}
-	mi := &file_wire_proto_msgTypes[11]
+func (x *FenceAnswer) Reset() {
+	*x = FenceAnswer{}
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecoveryResponse) String() string {
+func (x *FenceAnswer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecoveryResponse) ProtoMessage() {}
+func (*FenceAnswer) ProtoMessage() {}
 
-func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+func (x *FenceAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,49 +1329,447 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
-func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+// Deprecated: Use FenceAnswer.ProtoReflect.Descriptor instead.
+func (*FenceAnswer) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *RecoveryResponse) GetNonce() uint64 {
+func (x *FenceAnswer) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
 	return 0
 }
 
-func (x *RecoveryResponse) GetHasLostVotes() bool {
+func (x *FenceAnswer) GetTickBound() uint64 {
 	if x != nil {
-		return x.HasLostVotes
+		return x.TickBound
 	}
-	return false
+	return 0
 }
 
-func (x *RecoveryResponse) GetVotes() []*Vote {
+func (x *FenceAnswer) GetStartHorizon() uint64 {
 	if x != nil {
-		return x.Votes
+		return x.StartHorizon
+	}
+	return 0
+}
+
+// RestartMessage belongs to the agreement on one restart.
+type RestartMessage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommitteeHash []byte                 `protobuf:"bytes,1,opt,name=committee_hash,json=committeeHash,proto3" json:"committee_hash,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*RestartMessage_Entry
+	//	*RestartMessage_Vote
+	//	*RestartMessage_Certificate
+	//	*RestartMessage_Proposal
+	//	*RestartMessage_BallotRequest
+	//	*RestartMessage_BallotProof
+	Body          isRestartMessage_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartMessage) Reset() {
+	*x = RestartMessage{}
+	mi := &file_wire_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartMessage) ProtoMessage() {}
+
+func (x *RestartMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartMessage.ProtoReflect.Descriptor instead.
+func (*RestartMessage) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RestartMessage) GetCommitteeHash() []byte {
+	if x != nil {
+		return x.CommitteeHash
 	}
 	return nil
 }
 
-func (x *RecoveryResponse) GetCommit() []byte {
+func (x *RestartMessage) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Commit
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RestartMessage) GetBody() isRestartMessage_Body {
+	if x != nil {
+		return x.Body
 	}
 	return nil
 }
 
-func (x *RecoveryResponse) GetIsUnconfirmed() bool {
+func (x *RestartMessage) GetEntry() *Ballot {
 	if x != nil {
-		return x.IsUnconfirmed
+		if x, ok := x.Body.(*RestartMessage_Entry); ok {
+			return x.Entry
+		}
 	}
-	return false
+	return nil
 }
 
-func (x *RecoveryResponse) GetRoundHash() []byte {
+func (x *RestartMessage) GetVote() *Vote {
 	if x != nil {
-		return x.RoundHash
+		if x, ok := x.Body.(*RestartMessage_Vote); ok {
+			return x.Vote
+		}
+	}
+	return nil
+}
+
+func (x *RestartMessage) GetCertificate() *Certificate {
+	if x != nil {
+		if x, ok := x.Body.(*RestartMessage_Certificate); ok {
+			return x.Certificate
+		}
+	}
+	return nil
+}
+
+func (x *RestartMessage) GetProposal() *RestartProposal {
+	if x != nil {
+		if x, ok := x.Body.(*RestartMessage_Proposal); ok {
+			return x.Proposal
+		}
+	}
+	return nil
+}
+
+func (x *RestartMessage) GetBallotRequest() *BallotRequest {
+	if x != nil {
+		if x, ok := x.Body.(*RestartMessage_BallotRequest); ok {
+			return x.BallotRequest
+		}
+	}
+	return nil
+}
+
+func (x *RestartMessage) GetBallotProof() *BallotProof {
+	if x != nil {
+		if x, ok := x.Body.(*RestartMessage_BallotProof); ok {
+			return x.BallotProof
+		}
+	}
+	return nil
+}
+
+type isRestartMessage_Body interface {
+	isRestartMessage_Body()
+}
+
+type RestartMessage_Entry struct {
+	// The sender's highest ballot at the time when it entered the restart.
+	Entry *Ballot `protobuf:"bytes,3,opt,name=entry,proto3,oneof"`
+}
+
+type RestartMessage_Vote struct {
+	Vote *Vote `protobuf:"bytes,4,opt,name=vote,proto3,oneof"`
+}
+
+type RestartMessage_Certificate struct {
+	Certificate *Certificate `protobuf:"bytes,5,opt,name=certificate,proto3,oneof"`
+}
+
+type RestartMessage_Proposal struct {
+	Proposal *RestartProposal `protobuf:"bytes,6,opt,name=proposal,proto3,oneof"`
+}
+
+type RestartMessage_BallotRequest struct {
+	BallotRequest *BallotRequest `protobuf:"bytes,7,opt,name=ballot_request,json=ballotRequest,proto3,oneof"`
+}
+
+type RestartMessage_BallotProof struct {
+	BallotProof *BallotProof `protobuf:"bytes,8,opt,name=ballot_proof,json=ballotProof,proto3,oneof"`
+}
+
+func (*RestartMessage_Entry) isRestartMessage_Body() {}
+
+func (*RestartMessage_Vote) isRestartMessage_Body() {}
+
+func (*RestartMessage_Certificate) isRestartMessage_Body() {}
+
+func (*RestartMessage_Proposal) isRestartMessage_Body() {}
+
+func (*RestartMessage_BallotRequest) isRestartMessage_Body() {}
+
+func (*RestartMessage_BallotProof) isRestartMessage_Body() {}
+
+// Ballot is a restart.Claim.
+type Ballot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Level         uint32                 `protobuf:"varint,3,opt,name=level,proto3" json:"level,omitempty"`
+	BlockHash     []byte                 `protobuf:"bytes,4,opt,name=block_hash,json=blockHash,proto3" json:"block_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ballot) Reset() {
+	*x = Ballot{}
+	mi := &file_wire_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ballot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ballot) ProtoMessage() {}
+
+func (x *Ballot) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
+func (*Ballot) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Ballot) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Ballot) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Ballot) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Ballot) GetBlockHash() []byte {
+	if x != nil {
+		return x.BlockHash
+	}
+	return nil
+}
+
+type RestartProposal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	View          uint32                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
+	Ballot        *Ballot                `protobuf:"bytes,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartProposal) Reset() {
+	*x = RestartProposal{}
+	mi := &file_wire_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartProposal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartProposal) ProtoMessage() {}
+
+func (x *RestartProposal) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartProposal.ProtoReflect.Descriptor instead.
+func (*RestartProposal) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RestartProposal) GetView() uint32 {
+	if x != nil {
+		return x.View
+	}
+	return 0
+}
+
+func (x *RestartProposal) GetBallot() *Ballot {
+	if x != nil {
+		return x.Ballot
+	}
+	return nil
+}
+
+type BallotRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	BlockHash []byte                 `protobuf:"bytes,1,opt,name=block_hash,json=blockHash,proto3" json:"block_hash,omitempty"`
+	// A bitmap of the reveals that the sender holds of the round after its tip.
+	HeldReveals   []byte `protobuf:"bytes,2,opt,name=held_reveals,json=heldReveals,proto3" json:"held_reveals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BallotRequest) Reset() {
+	*x = BallotRequest{}
+	mi := &file_wire_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BallotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BallotRequest) ProtoMessage() {}
+
+func (x *BallotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BallotRequest.ProtoReflect.Descriptor instead.
+func (*BallotRequest) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *BallotRequest) GetBlockHash() []byte {
+	if x != nil {
+		return x.BlockHash
+	}
+	return nil
+}
+
+func (x *BallotRequest) GetHeldReveals() []byte {
+	if x != nil {
+		return x.HeldReveals
+	}
+	return nil
+}
+
+// BallotProof has either a base with a certificate or a successor, or a transcript with the certificate of its seal.
+type BallotProof struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ballot *Ballot                `protobuf:"bytes,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	// An encoded chain.Round. Its results are left out if the receiver has stored it, or cannot use them.
+	Base []byte `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"`
+	// A notarization or a finalization, at the ballot's height.
+	Certificate *Certificate `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// An encoded chain.Round without results: the first one after the restart.
+	Successor []byte `protobuf:"bytes,4,opt,name=successor,proto3" json:"successor,omitempty"`
+	// An encoded chain.Transcript with some or all of the sealed reveals.
+	Transcript    []byte `protobuf:"bytes,5,opt,name=transcript,proto3" json:"transcript,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BallotProof) Reset() {
+	*x = BallotProof{}
+	mi := &file_wire_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BallotProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BallotProof) ProtoMessage() {}
+
+func (x *BallotProof) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BallotProof.ProtoReflect.Descriptor instead.
+func (*BallotProof) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *BallotProof) GetBallot() *Ballot {
+	if x != nil {
+		return x.Ballot
+	}
+	return nil
+}
+
+func (x *BallotProof) GetBase() []byte {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *BallotProof) GetCertificate() *Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *BallotProof) GetSuccessor() []byte {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
+func (x *BallotProof) GetTranscript() []byte {
+	if x != nil {
+		return x.Transcript
 	}
 	return nil
 }
@@ -1187,6 +1786,7 @@ type Record struct {
 	//	*Record_Block
 	//	*Record_Vote
 	//	*Record_Certificate
+	//	*Record_Ballot
 	Body          isRecord_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1194,7 +1794,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1806,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1819,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Record) GetHeight() uint64 {
@@ -1290,12 +1890,21 @@ func (x *Record) GetCertificate() *Certificate {
 	return nil
 }
 
+func (x *Record) GetBallot() *BallotProof {
+	if x != nil {
+		if x, ok := x.Body.(*Record_Ballot); ok {
+			return x.Ballot
+		}
+	}
+	return nil
+}
+
 type isRecord_Body interface {
 	isRecord_Body()
 }
 
 type Record_Start struct {
-	// The log holds every vote of this member from the record's height on, except as stated here.
+	// The log holds every vote of this member from the record's height on, except as stated here. The last one counts.
 	Start *LogStart `protobuf:"bytes,2,opt,name=start,proto3,oneof"`
 }
 
@@ -1321,6 +1930,11 @@ type Record_Certificate struct {
 	Certificate *Certificate `protobuf:"bytes,7,opt,name=certificate,proto3,oneof"`
 }
 
+type Record_Ballot struct {
+	// The highest ballot that the member has voted for outside the round in progress.
+	Ballot *BallotProof `protobuf:"bytes,8,opt,name=ballot,proto3,oneof"`
+}
+
 func (*Record_Start) isRecord_Body() {}
 
 func (*Record_OwnCommit) isRecord_Body() {}
@@ -1333,21 +1947,35 @@ func (*Record_Vote) isRecord_Body() {}
 
 func (*Record_Certificate) isRecord_Body() {}
 
+func (*Record_Ballot) isRecord_Body() {}
+
 type LogStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Votes may have been lost at heights below this one; 0 if none were.
+	// Only in a log of format 1: votes may have been lost at heights below this one.
 	LostBelowHeight uint64 `protobuf:"varint,1,opt,name=lost_below_height,json=lostBelowHeight,proto3" json:"lost_below_height,omitempty"`
 	// The member whose votes the log holds. A log without it belongs to any key.
 	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// The round that precedes the record's height. A log without it belongs to any branch.
-	ParentHash    []byte `protobuf:"bytes,3,opt,name=parent_hash,json=parentHash,proto3" json:"parent_hash,omitempty"`
+	ParentHash []byte `protobuf:"bytes,3,opt,name=parent_hash,json=parentHash,proto3" json:"parent_hash,omitempty"`
+	// The instance of the records. The stamp is 0 in an unused log, and in one of format 1.
+	Stamp       uint64 `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The member signs nothing more in that instance.
+	IsClosed bool `protobuf:"varint,6,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// The proof of the restart that has opened that instance, if one has.
+	RestartDecision *BallotProof `protobuf:"bytes,7,opt,name=restart_decision,json=restartDecision,proto3" json:"restart_decision,omitempty"`
+	// The highest restart that the member has entered, and its committee.
+	EnteredRestart       uint64 `protobuf:"varint,8,opt,name=entered_restart,json=enteredRestart,proto3" json:"entered_restart,omitempty"`
+	RestartCommitteeHash []byte `protobuf:"bytes,9,opt,name=restart_committee_hash,json=restartCommitteeHash,proto3" json:"restart_committee_hash,omitempty"`
+	// Signatures with a stamp up to this round may be lost; 0 if none are.
+	LostThrough   uint64 `protobuf:"varint,10,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogStart) Reset() {
 	*x = LogStart{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1987,7 @@ func (x *LogStart) String() string {
 func (*LogStart) ProtoMessage() {}
 
 func (x *LogStart) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +2000,7 @@ func (x *LogStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStart.ProtoReflect.Descriptor instead.
 func (*LogStart) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogStart) GetLostBelowHeight() uint64 {
@@ -1396,6 +2024,55 @@ func (x *LogStart) GetParentHash() []byte {
 	return nil
 }
 
+func (x *LogStart) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *LogStart) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *LogStart) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
+}
+
+func (x *LogStart) GetRestartDecision() *BallotProof {
+	if x != nil {
+		return x.RestartDecision
+	}
+	return nil
+}
+
+func (x *LogStart) GetEnteredRestart() uint64 {
+	if x != nil {
+		return x.EnteredRestart
+	}
+	return 0
+}
+
+func (x *LogStart) GetRestartCommitteeHash() []byte {
+	if x != nil {
+		return x.RestartCommitteeHash
+	}
+	return nil
+}
+
+func (x *LogStart) GetLostThrough() uint64 {
+	if x != nil {
+		return x.LostThrough
+	}
+	return 0
+}
+
 type OwnCommit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Commit []byte                 `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
@@ -1407,7 +2084,7 @@ type OwnCommit struct {
 
 func (x *OwnCommit) Reset() {
 	*x = OwnCommit{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +2096,7 @@ func (x *OwnCommit) String() string {
 func (*OwnCommit) ProtoMessage() {}
 
 func (x *OwnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +2109,7 @@ func (x *OwnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnCommit.ProtoReflect.Descriptor instead.
 func (*OwnCommit) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OwnCommit) GetCommit() []byte {
@@ -1454,9 +2131,10 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0eoracle.wire.v2\"\xae\b\n" +
+	"wire.proto\x12\x0eoracle.wire.v2\"\x88\v\n" +
 	"\aMessage\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
+	"\vincarnation\x18\x18 \x01(\x04R\vincarnation\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x16.oracle.wire.v2.StatusH\x00R\x06status\x12\x16\n" +
 	"\x05entry\x18\x03 \x01(\fH\x00R\x05entry\x12/\n" +
 	"\x06frozen\x18\x04 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\x06frozen\x126\n" +
@@ -1470,17 +2148,22 @@ const file_wire_proto_rawDesc = "" +
 	"\fsync_request\x18\v \x01(\v2\x1b.oracle.wire.v2.SyncRequestH\x00R\vsyncRequest\x12C\n" +
 	"\rsync_response\x18\f \x01(\v2\x1c.oracle.wire.v2.SyncResponseH\x00R\fsyncResponse\x12-\n" +
 	"\x11committee_request\x18\r \x01(\fH\x00R\x10committeeRequest\x12\x1e\n" +
-	"\tcommittee\x18\x0e \x01(\fH\x00R\tcommittee\x12+\n" +
-	"\x10recovery_request\x18\x0f \x01(\x06H\x00R\x0frecoveryRequest\x12O\n" +
-	"\x11recovery_response\x18\x10 \x01(\v2 .oracle.wire.v2.RecoveryResponseH\x00R\x10recoveryResponse\x12%\n" +
+	"\tcommittee\x18\x0e \x01(\fH\x00R\tcommittee\x12%\n" +
 	"\rstate_request\x18\x11 \x01(\fH\x00R\fstateRequest\x12<\n" +
 	"\n" +
 	"nomination\x18\x15 \x01(\v2\x1a.oracle.wire.v2.NominationH\x00R\n" +
 	"nomination\x12<\n" +
 	"\rrelay_request\x18\x16 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\frelayRequest\x12F\n" +
-	"\x0epartial_quorum\x18\x17 \x01(\v2\x1d.oracle.wire.v2.PartialQuorumH\x00R\rpartialQuorumB\x06\n" +
+	"\x0epartial_quorum\x18\x17 \x01(\v2\x1d.oracle.wire.v2.PartialQuorumH\x00R\rpartialQuorum\x12%\n" +
+	"\rfence_request\x18\x19 \x01(\x06H\x00R\ffenceRequest\x12@\n" +
+	"\ffence_answer\x18\x1a \x01(\v2\x1b.oracle.wire.v2.FenceAnswerH\x00R\vfenceAnswer\x12:\n" +
+	"\arestart\x18\x1b \x01(\v2\x1e.oracle.wire.v2.RestartMessageH\x00R\arestart\x121\n" +
+	"\x13incarnation_request\x18\x1c \x01(\fH\x00R\x12incarnationRequest\x12J\n" +
+	"\x11incarnation_proof\x18\x1d \x01(\v2\x1b.oracle.wire.v2.BallotProofH\x00R\x10incarnationProof\x12:\n" +
+	"\x18base_certificate_request\x18\x1e \x01(\fH\x00R\x16baseCertificateRequest\x12H\n" +
+	"\x10base_certificate\x18\x1f \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\x0fbaseCertificateB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
-	"J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\x94\x02\n" +
+	"J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xb6\x02\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\x04R\x04tick\x12\x1d\n" +
 	"\n" +
@@ -1489,9 +2172,20 @@ const file_wire_proto_rawDesc = "" +
 	"wallTimeMs\x12#\n" +
 	"\ris_aggregator\x18\x04 \x01(\bR\fisAggregator\x12$\n" +
 	"\rsubscriptions\x18\a \x01(\fR\rsubscriptions\x12\x1b\n" +
-	"\ttip_round\x18\b \x01(\x04R\btipRound\x12\x1b\n" +
-	"\tseal_hash\x18\x0f \x01(\fR\bsealHash\x12$\n" +
-	"\x0eis_reveal_lost\x18\x10 \x01(\bR\fisRevealLostJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"s\n" +
+	"\ttip_round\x18\b \x01(\x04R\btipRound\x127\n" +
+	"\asigning\x18\t \x01(\v2\x1d.oracle.wire.v2.SigningStatusR\asigning\x12$\n" +
+	"\x0eis_reveal_lost\x18\x10 \x01(\bR\fisRevealLostJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\x0f\x10\x10\"\xd0\x02\n" +
+	"\rSigningStatus\x12#\n" +
+	"\rcommittee_tag\x18\x01 \x01(\aR\fcommitteeTag\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12#\n" +
+	"\rpending_fence\x18\x03 \x01(\x04R\fpendingFence\x12\x1b\n" +
+	"\tis_fenced\x18\x04 \x01(\bR\bisFenced\x12\x1f\n" +
+	"\vmin_restart\x18\x05 \x01(\x04R\n" +
+	"minRestart\x12+\n" +
+	"\x11requested_restart\x18\x06 \x01(\x04R\x10requestedRestart\x12'\n" +
+	"\x0fentered_restart\x18\a \x01(\x04R\x0eenteredRestart\x12#\n" +
+	"\ris_restarting\x18\b \x01(\bR\fisRestarting\x12&\n" +
+	"\x0fmay_lack_rounds\x18\t \x01(\bR\rmayLackRounds\"s\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\fR\amembers\x12\x18\n" +
@@ -1538,15 +2232,43 @@ const file_wire_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\fR\x05round\x12\x1e\n" +
 	"\n" +
 	"transcript\x18\x02 \x01(\fR\n" +
-	"transcript\"\xd8\x01\n" +
-	"\x10RecoveryResponse\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12$\n" +
-	"\x0ehas_lost_votes\x18\x02 \x01(\bR\fhasLostVotes\x12*\n" +
-	"\x05votes\x18\x03 \x03(\v2\x14.oracle.wire.v2.VoteR\x05votes\x12\x16\n" +
-	"\x06commit\x18\x04 \x01(\fR\x06commit\x12%\n" +
-	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\x12\x1d\n" +
+	"transcript\"g\n" +
+	"\vFenceAnswer\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"round_hash\x18\x06 \x01(\fR\troundHash\"\xe3\x02\n" +
+	"tick_bound\x18\x02 \x01(\x04R\ttickBound\x12#\n" +
+	"\rstart_horizon\x18\x03 \x01(\x04R\fstartHorizon\"\xc7\x03\n" +
+	"\x0eRestartMessage\x12%\n" +
+	"\x0ecommittee_hash\x18\x01 \x01(\fR\rcommitteeHash\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12.\n" +
+	"\x05entry\x18\x03 \x01(\v2\x16.oracle.wire.v2.BallotH\x00R\x05entry\x12*\n" +
+	"\x04vote\x18\x04 \x01(\v2\x14.oracle.wire.v2.VoteH\x00R\x04vote\x12?\n" +
+	"\vcertificate\x18\x05 \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\vcertificate\x12=\n" +
+	"\bproposal\x18\x06 \x01(\v2\x1f.oracle.wire.v2.RestartProposalH\x00R\bproposal\x12F\n" +
+	"\x0eballot_request\x18\a \x01(\v2\x1d.oracle.wire.v2.BallotRequestH\x00R\rballotRequest\x12@\n" +
+	"\fballot_proof\x18\b \x01(\v2\x1b.oracle.wire.v2.BallotProofH\x00R\vballotProofB\x06\n" +
+	"\x04body\"w\n" +
+	"\x06Ballot\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05level\x18\x03 \x01(\rR\x05level\x12\x1d\n" +
+	"\n" +
+	"block_hash\x18\x04 \x01(\fR\tblockHash\"U\n" +
+	"\x0fRestartProposal\x12\x12\n" +
+	"\x04view\x18\x01 \x01(\rR\x04view\x12.\n" +
+	"\x06ballot\x18\x02 \x01(\v2\x16.oracle.wire.v2.BallotR\x06ballot\"Q\n" +
+	"\rBallotRequest\x12\x1d\n" +
+	"\n" +
+	"block_hash\x18\x01 \x01(\fR\tblockHash\x12!\n" +
+	"\fheld_reveals\x18\x02 \x01(\fR\vheldReveals\"\xce\x01\n" +
+	"\vBallotProof\x12.\n" +
+	"\x06ballot\x18\x01 \x01(\v2\x16.oracle.wire.v2.BallotR\x06ballot\x12\x12\n" +
+	"\x04base\x18\x02 \x01(\fR\x04base\x12=\n" +
+	"\vcertificate\x18\x03 \x01(\v2\x1b.oracle.wire.v2.CertificateR\vcertificate\x12\x1c\n" +
+	"\tsuccessor\x18\x04 \x01(\fR\tsuccessor\x12\x1e\n" +
+	"\n" +
+	"transcript\x18\x05 \x01(\fR\n" +
+	"transcript\"\x9a\x03\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x18.oracle.wire.v2.LogStartH\x00R\x05start\x12:\n" +
@@ -1555,14 +2277,23 @@ const file_wire_proto_rawDesc = "" +
 	"\x06frozen\x18\x04 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\x06frozen\x12-\n" +
 	"\x05block\x18\x05 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\x05block\x12*\n" +
 	"\x04vote\x18\x06 \x01(\v2\x14.oracle.wire.v2.VoteH\x00R\x04vote\x12?\n" +
-	"\vcertificate\x18\a \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\vcertificateB\x06\n" +
-	"\x04body\"v\n" +
+	"\vcertificate\x18\a \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\vcertificate\x125\n" +
+	"\x06ballot\x18\b \x01(\v2\x1b.oracle.wire.v2.BallotProofH\x00R\x06ballotB\x06\n" +
+	"\x04body\"\x95\x03\n" +
 	"\bLogStart\x12*\n" +
 	"\x11lost_below_height\x18\x01 \x01(\x04R\x0flostBelowHeight\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1f\n" +
 	"\vparent_hash\x18\x03 \x01(\fR\n" +
-	"parentHash\";\n" +
+	"parentHash\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\x04R\x05stamp\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x1b\n" +
+	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x12F\n" +
+	"\x10restart_decision\x18\a \x01(\v2\x1b.oracle.wire.v2.BallotProofR\x0frestartDecision\x12'\n" +
+	"\x0fentered_restart\x18\b \x01(\x04R\x0eenteredRestart\x124\n" +
+	"\x16restart_committee_hash\x18\t \x01(\fR\x14restartCommitteeHash\x12!\n" +
+	"\flost_through\x18\n" +
+	" \x01(\x04R\vlostThrough\";\n" +
 	"\tOwnCommit\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x16\n" +
 	"\x06reveal\x18\x02 \x01(\fR\x06revealB7Z5github.com/pico-markets/oracle/internal/protocol/wireb\x06proto3"
@@ -1579,52 +2310,72 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_wire_proto_goTypes = []any{
-	(*Message)(nil),          // 0: oracle.wire.v2.Message
-	(*Status)(nil),           // 1: oracle.wire.v2.Status
-	(*Block)(nil),            // 2: oracle.wire.v2.Block
-	(*Nomination)(nil),       // 3: oracle.wire.v2.Nomination
-	(*Proposal)(nil),         // 4: oracle.wire.v2.Proposal
-	(*Vote)(nil),             // 5: oracle.wire.v2.Vote
-	(*Certificate)(nil),      // 6: oracle.wire.v2.Certificate
-	(*PartialQuorum)(nil),    // 7: oracle.wire.v2.PartialQuorum
-	(*SyncRequest)(nil),      // 8: oracle.wire.v2.SyncRequest
-	(*SyncResponse)(nil),     // 9: oracle.wire.v2.SyncResponse
-	(*SyncedRound)(nil),      // 10: oracle.wire.v2.SyncedRound
-	(*RecoveryResponse)(nil), // 11: oracle.wire.v2.RecoveryResponse
-	(*Record)(nil),           // 12: oracle.wire.v2.Record
-	(*LogStart)(nil),         // 13: oracle.wire.v2.LogStart
-	(*OwnCommit)(nil),        // 14: oracle.wire.v2.OwnCommit
+	(*Message)(nil),         // 0: oracle.wire.v2.Message
+	(*Status)(nil),          // 1: oracle.wire.v2.Status
+	(*SigningStatus)(nil),   // 2: oracle.wire.v2.SigningStatus
+	(*Block)(nil),           // 3: oracle.wire.v2.Block
+	(*Nomination)(nil),      // 4: oracle.wire.v2.Nomination
+	(*Proposal)(nil),        // 5: oracle.wire.v2.Proposal
+	(*Vote)(nil),            // 6: oracle.wire.v2.Vote
+	(*Certificate)(nil),     // 7: oracle.wire.v2.Certificate
+	(*PartialQuorum)(nil),   // 8: oracle.wire.v2.PartialQuorum
+	(*SyncRequest)(nil),     // 9: oracle.wire.v2.SyncRequest
+	(*SyncResponse)(nil),    // 10: oracle.wire.v2.SyncResponse
+	(*SyncedRound)(nil),     // 11: oracle.wire.v2.SyncedRound
+	(*FenceAnswer)(nil),     // 12: oracle.wire.v2.FenceAnswer
+	(*RestartMessage)(nil),  // 13: oracle.wire.v2.RestartMessage
+	(*Ballot)(nil),          // 14: oracle.wire.v2.Ballot
+	(*RestartProposal)(nil), // 15: oracle.wire.v2.RestartProposal
+	(*BallotRequest)(nil),   // 16: oracle.wire.v2.BallotRequest
+	(*BallotProof)(nil),     // 17: oracle.wire.v2.BallotProof
+	(*Record)(nil),          // 18: oracle.wire.v2.Record
+	(*LogStart)(nil),        // 19: oracle.wire.v2.LogStart
+	(*OwnCommit)(nil),       // 20: oracle.wire.v2.OwnCommit
 }
 var file_wire_proto_depIdxs = []int32{
 	1,  // 0: oracle.wire.v2.Message.status:type_name -> oracle.wire.v2.Status
-	2,  // 1: oracle.wire.v2.Message.frozen:type_name -> oracle.wire.v2.Block
-	4,  // 2: oracle.wire.v2.Message.proposal:type_name -> oracle.wire.v2.Proposal
-	5,  // 3: oracle.wire.v2.Message.vote:type_name -> oracle.wire.v2.Vote
-	6,  // 4: oracle.wire.v2.Message.certificate:type_name -> oracle.wire.v2.Certificate
-	2,  // 5: oracle.wire.v2.Message.block_request:type_name -> oracle.wire.v2.Block
-	2,  // 6: oracle.wire.v2.Message.block:type_name -> oracle.wire.v2.Block
-	8,  // 7: oracle.wire.v2.Message.sync_request:type_name -> oracle.wire.v2.SyncRequest
-	9,  // 8: oracle.wire.v2.Message.sync_response:type_name -> oracle.wire.v2.SyncResponse
-	11, // 9: oracle.wire.v2.Message.recovery_response:type_name -> oracle.wire.v2.RecoveryResponse
-	3,  // 10: oracle.wire.v2.Message.nomination:type_name -> oracle.wire.v2.Nomination
-	2,  // 11: oracle.wire.v2.Message.relay_request:type_name -> oracle.wire.v2.Block
-	7,  // 12: oracle.wire.v2.Message.partial_quorum:type_name -> oracle.wire.v2.PartialQuorum
-	2,  // 13: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
-	10, // 14: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
-	5,  // 15: oracle.wire.v2.RecoveryResponse.votes:type_name -> oracle.wire.v2.Vote
-	13, // 16: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
-	14, // 17: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
-	2,  // 18: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
-	2,  // 19: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
-	5,  // 20: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
-	6,  // 21: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 1: oracle.wire.v2.Message.frozen:type_name -> oracle.wire.v2.Block
+	5,  // 2: oracle.wire.v2.Message.proposal:type_name -> oracle.wire.v2.Proposal
+	6,  // 3: oracle.wire.v2.Message.vote:type_name -> oracle.wire.v2.Vote
+	7,  // 4: oracle.wire.v2.Message.certificate:type_name -> oracle.wire.v2.Certificate
+	3,  // 5: oracle.wire.v2.Message.block_request:type_name -> oracle.wire.v2.Block
+	3,  // 6: oracle.wire.v2.Message.block:type_name -> oracle.wire.v2.Block
+	9,  // 7: oracle.wire.v2.Message.sync_request:type_name -> oracle.wire.v2.SyncRequest
+	10, // 8: oracle.wire.v2.Message.sync_response:type_name -> oracle.wire.v2.SyncResponse
+	4,  // 9: oracle.wire.v2.Message.nomination:type_name -> oracle.wire.v2.Nomination
+	3,  // 10: oracle.wire.v2.Message.relay_request:type_name -> oracle.wire.v2.Block
+	8,  // 11: oracle.wire.v2.Message.partial_quorum:type_name -> oracle.wire.v2.PartialQuorum
+	12, // 12: oracle.wire.v2.Message.fence_answer:type_name -> oracle.wire.v2.FenceAnswer
+	13, // 13: oracle.wire.v2.Message.restart:type_name -> oracle.wire.v2.RestartMessage
+	17, // 14: oracle.wire.v2.Message.incarnation_proof:type_name -> oracle.wire.v2.BallotProof
+	7,  // 15: oracle.wire.v2.Message.base_certificate:type_name -> oracle.wire.v2.Certificate
+	2,  // 16: oracle.wire.v2.Status.signing:type_name -> oracle.wire.v2.SigningStatus
+	3,  // 17: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
+	11, // 18: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
+	14, // 19: oracle.wire.v2.RestartMessage.entry:type_name -> oracle.wire.v2.Ballot
+	6,  // 20: oracle.wire.v2.RestartMessage.vote:type_name -> oracle.wire.v2.Vote
+	7,  // 21: oracle.wire.v2.RestartMessage.certificate:type_name -> oracle.wire.v2.Certificate
+	15, // 22: oracle.wire.v2.RestartMessage.proposal:type_name -> oracle.wire.v2.RestartProposal
+	16, // 23: oracle.wire.v2.RestartMessage.ballot_request:type_name -> oracle.wire.v2.BallotRequest
+	17, // 24: oracle.wire.v2.RestartMessage.ballot_proof:type_name -> oracle.wire.v2.BallotProof
+	14, // 25: oracle.wire.v2.RestartProposal.ballot:type_name -> oracle.wire.v2.Ballot
+	14, // 26: oracle.wire.v2.BallotProof.ballot:type_name -> oracle.wire.v2.Ballot
+	7,  // 27: oracle.wire.v2.BallotProof.certificate:type_name -> oracle.wire.v2.Certificate
+	19, // 28: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
+	20, // 29: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
+	3,  // 30: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
+	3,  // 31: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
+	6,  // 32: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
+	7,  // 33: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
+	17, // 34: oracle.wire.v2.Record.ballot:type_name -> oracle.wire.v2.BallotProof
+	17, // 35: oracle.wire.v2.LogStart.restart_decision:type_name -> oracle.wire.v2.BallotProof
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -1646,20 +2397,34 @@ func file_wire_proto_init() {
 		(*Message_SyncResponse)(nil),
 		(*Message_CommitteeRequest)(nil),
 		(*Message_Committee)(nil),
-		(*Message_RecoveryRequest)(nil),
-		(*Message_RecoveryResponse)(nil),
 		(*Message_StateRequest)(nil),
 		(*Message_Nomination)(nil),
 		(*Message_RelayRequest)(nil),
 		(*Message_PartialQuorum)(nil),
+		(*Message_FenceRequest)(nil),
+		(*Message_FenceAnswer)(nil),
+		(*Message_Restart)(nil),
+		(*Message_IncarnationRequest)(nil),
+		(*Message_IncarnationProof)(nil),
+		(*Message_BaseCertificateRequest)(nil),
+		(*Message_BaseCertificate)(nil),
 	}
-	file_wire_proto_msgTypes[12].OneofWrappers = []any{
+	file_wire_proto_msgTypes[13].OneofWrappers = []any{
+		(*RestartMessage_Entry)(nil),
+		(*RestartMessage_Vote)(nil),
+		(*RestartMessage_Certificate)(nil),
+		(*RestartMessage_Proposal)(nil),
+		(*RestartMessage_BallotRequest)(nil),
+		(*RestartMessage_BallotProof)(nil),
+	}
+	file_wire_proto_msgTypes[18].OneofWrappers = []any{
 		(*Record_Start)(nil),
 		(*Record_OwnCommit)(nil),
 		(*Record_Frozen)(nil),
 		(*Record_Block)(nil),
 		(*Record_Vote)(nil),
 		(*Record_Certificate)(nil),
+		(*Record_Ballot)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1667,7 +2432,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -70,7 +70,7 @@ func TestTracerFindsTheSaltInAnyMessage(t *testing.T) {
 	}})
 	commit, reveal := transcript.Seal.Commits[1].Encode(), transcript.Reveals[1].Encode()
 	leak := replica.Envelope{Message: &wire.Message{Height: 1,
-		Body: &wire.Message_RecoveryResponse{RecoveryResponse: &wire.RecoveryResponse{Commit: reveal}}}}
+		Body: &wire.Message_RelayRequest{RelayRequest: &wire.Block{Entries: [][]byte{reveal}}}}}
 	for expectedCount, messages := range [][]replica.Envelope{{newEntry(1, commit)}, {newEntry(1, commit), leak}} {
 		machine, directory := newTracer(t, replica.Output{Messages: messages,
 			Records: []*wire.Record{{Height: 1, Body: &wire.Record_OwnCommit{OwnCommit: &wire.OwnCommit{Commit: commit, Reveal: reveal}}}}})

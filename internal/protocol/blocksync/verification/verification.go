@@ -106,6 +106,9 @@ func (c Chain) VerifyResponse(response *wire.SyncResponse, height uint64) (Resul
 		knownCount++
 	}
 	successors := decoded.Rounds[knownCount:]
+	if len(successors) > 0 && c.isDropped(successors[0]) {
+		return Result{}, fmt.Errorf("restart %d has dropped round %d", c.Tip.Incarnation, successors[0].Header.Round)
+	}
 
 	getCommittee := func(hash chain.Hash) (*chain.Committee, error) { return c.findCommittee(decoded, hash) }
 	if err := chain.VerifyChain(c.Verifier, c.Tip.Header, successors, getCommittee); err != nil {
@@ -126,6 +129,11 @@ func (c Chain) VerifyResponse(response *wire.SyncResponse, height uint64) (Resul
 		committee = next
 	}
 	return result, nil
+}
+
+// isDropped reports whether successor belongs to an incarnation that a restart on the tip has ended.
+func (c Chain) isDropped(successor *chain.Round) bool {
+	return max(successor.Header.Incarnation, successor.Certificate.Incarnation) < c.Tip.Incarnation
 }
 
 // findCommittee prefers a held document, so that response is decoded only for a new one.
@@ -153,6 +161,12 @@ func verifyTranscript(encoded []byte, header *chain.Header, committee *chain.Com
 // The keys of a retired committee prove nothing.
 func (c Chain) verifyFork(round *chain.Round, contradiction error) (Result, error) {
 	tip := c.Tip.Header
+	// A restart after a loss of disks can drop rounds, but must not drop a handover.
+	isOfOtherIncarnation := round.Header.Incarnation != c.Tip.Incarnation && !tip.IsHandover()
+	if isOfOtherIncarnation || !round.IsCertified() {
+		return Result{}, contradiction
+	}
+
 	committee := c.Tip.Committee
 	if round.Header.Height <= tip.Height {
 		committee = cmp.Or(c.GetCommittee(tip.CommitteeHash), committee)

@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+)
+
+// unknownRound is node.lostRound between the loss of a log and the next start.
+const unknownRound = 1<<64 - 1
+
+// getHorizon returns the highest round that n, or any node with a correct clock, may sign now.
+func (s *simulation) getHorizon(n *node) uint64 {
+	const maxLead = time.Second
+	spread := 2 * time.Duration(s.genesis.MaxClockSkewMs) * time.Millisecond
+	return uint64(max(n.readElapsed(s.now)+n.wallOffset+spread+min(maxLead, s.config.Period/3), 0) / s.config.Period)
+}
+
+// applyDiskFault damages the disk of the stopped node n, unless that would break an assumption of the protocol.
+func (s *simulation) applyDiskFault(n *node, fault DiskFault, snapshot disk) {
+	switch fault {
+	case DiskIntact:
+		return
+	case DiskRolledBack:
+		if !s.admitForgetting(n, snapshot.LatestHeight(), s.hasWrongClocks() || s.hasByzantineNodes()) {
+			return
+		}
+		n.disk = snapshot
+	case DiskWiped, DiskLogLost:
+		if s.hasWrongClocks() && !s.admitForgetting(n, 0, true) {
+			return
+		}
+		n.disk.log, n.disk.isLogLost, n.lostRound = nil, true, unknownRound
+		if fault == DiskWiped {
+			n.disk = disk{isLogLost: true}
+		}
+	case DiskHistoryTruncated:
+		n.lostRound = max(n.lostRound, max(n.disk.getLogStart().GetStamp(), 1)-1)
+		n.disk.rounds = slices.Clip(n.disk.rounds[:s.random.IntN(len(n.disk.rounds)+1)])
+	}
+	s.tracef(n, "has disk fault %d", fault)
+	s.result.DiskFaultCount++
+}
+
+func (s *simulation) hasByzantineNodes() bool { return len(s.config.Byzantine)+len(s.config.Twins) > 0 }
+
+// hasWrongClocks reports whether a process may start with a clock behind that of an earlier one, which defeats its fence.
+func (s *simulation) hasWrongClocks() bool {
+	return slices.ContainsFunc(s.config.Faults, func(fault Fault) bool {
+		_, isStep := fault.Effect.(ClockStep)
+		return isStep
+	})
+}
+
+// admitForgetting reports whether n may take part in restarts although it has forgotten all above keptHeight.
+// Any number of nodes may, except across a handover, or if their fences can fail. Then they count as faulty,
+// and must stay below a third with the faulty members.
+func (s *simulation) admitForgetting(n *node, keptHeight uint64, canFenceFail bool) bool {
+	isForgetful := func(other *node) bool {
+		return other == n || other.isByzantine || other.forgottenRound != 0 && other.disk.getLatestRound() <= other.forgottenRound
+	}
+	crossesHandover := !s.config.AllowsLossAcrossHandovers && s.mayHaveHandoverAbove(keptHeight)
+	if (canFenceFail || crossesHandover) && !s.isWithinBudget(func(other *node) bool { return isForgetful(other) || s.isStoppedForever(other.id) }) {
+		return false
+	}
+
+	for _, other := range s.nodes {
+		n.forgottenRound = max(n.forgottenRound, s.getHorizon(other), other.highestHorizon)
+	}
+	if !s.isWithinBudget(isForgetful) {
+		s.droppableRound = max(s.droppableRound, n.forgottenRound)
+	}
+	if canFenceFail {
+		n.faultyRound = n.forgottenRound
+	}
+	for _, state := range s.priceHeights {
+		s.markForgotten(state.seal)
+		s.markForgotten(state)
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(s.restarts), func(a, b restartKey) int { return cmp.Compare(a.incarnation, b.incarnation) }) {
+		s.markForgotten(s.restarts[key])
+	}
+	return true
+}
+
+// markForgotten applies the admitted losses to state.
+func (s *simulation) markForgotten(state *heightState) {
+	stamp := state.incarnation
+	if state.tip != nil {
+		stamp = state.tip.MinRound()
+	}
+	state.mayBeDropped = stamp <= s.droppableRound
+	// Faulty members at a decided height change nothing, and different ones may be faulty at different times.
+	if !state.finalHash.IsZero() && stamp+1 < s.head.tip.Header.Round {
+		return
+	}
+	for id := range state.isFaulty {
+		state.isFaulty[id] = state.isFaulty[id] || stamp <= s.nodes[id].faultyRound
+	}
+	for _, vote := range slices.Concat(state.votes...) {
+		s.checkFinality(state, vote)
+	}
+}
+
+// mayHaveHandoverAbove reports whether a handover above height is published, or may be from the votes that are cast.
+func (s *simulation) mayHaveHandoverAbove(height uint64) bool {
+	return slices.ContainsFunc(s.priceHeights, func(state *heightState) bool {
+		isOpen := state.header == nil && !state.seal.finalHash.IsZero() && !state.tip.Header.PendingCommitteeHash.IsZero()
+		return state.height > height && (isOpen || state.header != nil && state.header.IsHandover())
+	})
+}
+
+// AcceptDataLoss makes the operators of the running nodes accept the loss of data under the current committee.
+type AcceptDataLoss struct{}
+
+func (AcceptDataLoss) apply(s *simulation, nodes []*node, _ time.Duration) {
+	for _, n := range nodes {
+		s.acceptDataLoss(n)
+	}
+}
+
+// acceptDataLoss reports whether n needs no acceptance any more. Operators accept nothing while a handover may be unpublished.
+func (s *simulation) acceptDataLoss(n *node) bool {
+	if n.machine == nil || !n.isStillSittingOut() {
+		return true
+	}
+	if !s.admitForgetting(n, s.head.tip.Header.Height, false) {
+		return false
+	}
+	s.tracef(n, "accepts the loss of data")
+	n.machine.AcceptDataLoss(s.head.committee.Hash())
+	s.wakeNode(n, s.now)
+	return true
+}
+
+// Restore gives the nodes the published chain and every committee document, as from a gateway, and restarts the running ones.
+// It skips a node whose stored rounds are on another branch.
+type Restore struct{}
+
+func (Restore) apply(s *simulation, nodes []*node, _ time.Duration) {
+	for _, n := range nodes {
+		count, rounds := len(n.disk.rounds), s.result.Rounds
+		if count >= len(rounds) || count > 0 && n.disk.rounds[count-1].Round.Header.Hash() != rounds[count-1].Round.Header.Hash() {
+			continue
+		}
+		s.stopNode(n, false)
+		for _, published := range rounds[count:] {
+			n.disk.rounds = append(n.disk.rounds, replica.Published{Round: published.Round, Transcript: published.Transcript})
+		}
+		n.disk.committees = slices.Clone(s.committees)
+		s.undoAfter(restartDelay, func() { s.startNode(n) })
+	}
+}
+
+// resumeByOperators follows the manual for a network whose quorum needs members that have lost their logs.
+func (s *simulation) resumeByOperators() {
+	s.hasCalledOperators = true
+	// Without a handover the committee is known, and the network resumes also if no gateway has the rounds.
+	if len(s.committees) > 1 || s.random.IntN(2) == 0 {
+		Restore{}.apply(s, slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.isStillSittingOut() }), 0)
+	}
+	s.undoAfter(2*restartDelay, func() {
+		s.isDataLossAccepted = true
+		for _, n := range s.nodes {
+			s.isDataLossAccepted = s.acceptDataLoss(n) && s.isDataLossAccepted
+			if n.machine != nil && n.isStillSittingOut() {
+				s.resumeRound = max(s.resumeRound, n.lostRound+1)
+			}
+		}
+	})
+}
+
+// noteStart bounds the rounds in which the new process of n, or one whose clock has stepped, may refuse to sign.
+func (s *simulation) noteStart(n *node) {
+	n.startCount++
+	n.highestHorizon = max(n.highestHorizon, s.getHorizon(n))
+	if n.disk.isLogLost || n.lostRound != 0 && s.hasWrongClocks() {
+		n.lostRound = n.highestHorizon
+	}
+}
+
+// isSittingOut reports whether n may refuse to sign, also in a restart, while the instance with stamp is open.
+func (n *node) isSittingOut(stamp uint64) bool { return stamp <= n.lostRound }
+
+// isStillSittingOut uses the node's own rounds, because faulty members may have published a round among themselves.
+func (n *node) isStillSittingOut() bool { return n.isSittingOut(n.disk.getLatestRound() + 1) }
+
+// mayBeFenced reports whether n need not have signed the round of header. A start fences the instance that is
+// open then, which can outlast the start only by skipping rounds.
+func (n *node) mayBeFenced(header *chain.Header) bool {
+	stamp := max(header.PreviousRound+1, header.Incarnation)
+	return n.isSittingOut(stamp) || n.startCount > 1 && stamp < header.Round && stamp <= n.highestHorizon
+}

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// maxClockStep is the largest forward step of the wall clock that does not count as a start. A larger one may
+// correct the clock that has set the fence, or follow the resumption of a memory snapshot.
+const maxClockStep = time.Second
+
+// handshake is the state of the requests that follow each start.
+type handshake struct {
+	requestedAt time.Duration
+	// positions holds where each peer was when it first answered.
+	positions map[chain.MemberKey]position
+	// caughtUpAt is where this node was when it had reached the positions of a quorum.
+	caughtUpAt position
+}
+
+// position orders the heights of one network.
+type position struct {
+	incarnation, height uint64
+}
+
+func (p position) exceeds(other position) bool {
+	return cmp.Or(cmp.Compare(p.incarnation, other.incarnation), cmp.Compare(p.height, other.height)) > 0
+}
+
+func getNamedPosition(message *wire.Message) position {
+	return position{message.GetIncarnation(), message.GetHeight()}
+}
+
+func (r *Replica) getPosition() position { return position{r.tip.Incarnation, r.current.number} }
+
+// observeClock passes the wall clock to the fence, as round numbers.
+func (r *Replica) observeClock() {
+	r.fence.Observe(r.pacer.GetHorizon(r.wall), max(r.pacer.GetTickBound(r.wall), r.restarts.requester.Requested))
+}
+
+// restartFence treats this moment like a start.
+func (r *Replica) restartFence() {
+	r.fence.Start(r.drawRandom())
+	r.signing.ObserveFenceStart()
+	r.requestFenceAnswers()
+}
+
+func (r *Replica) requestFenceAnswers() {
+	r.handshake.requestedAt = r.clock.Now
+	r.peers.SendToConnected(r.newFenceRequest(), r.needsFenceAnswer)
+}
+
+func (r *Replica) newFenceRequest() *wire.Message {
+	return &wire.Message{Height: r.current.number, Body: &wire.Message_FenceRequest{FenceRequest: r.fence.Nonce()}}
+}
+
+func (r *Replica) needsFenceAnswer(p *peers.Peer) bool {
+	return r.isHandshakeOpen() && p.IsInMesh && !r.fence.HasAnswer(p.Key)
+}
+
+// isHandshakeOpen reports whether a further answer can still change anything.
+func (r *Replica) isHandshakeOpen() bool { return !r.isCaughtUp || r.tip.MinRound() <= r.fence.Limit() }
+
+// repeatFenceRequests has its own timer, because that of a height restarts with each round that is synced.
+func (r *Replica) repeatFenceRequests() {
+	r.clock.SetOnce(&r.handshake.requestedAt)
+	if r.isHandshakeOpen() && r.clock.HasReached(r.handshake.requestedAt+r.members.Timing.Retransmission) {
+		r.requestFenceAnswers()
+	}
+	if !r.isCaughtUp || r.signing.GetRefusal().IsFenced() {
+		r.clock.ScheduleAt(r.handshake.requestedAt + r.members.Timing.Retransmission)
+	}
+}
+
+func (r *Replica) answerFenceRequest(p *peers.Peer, nonce uint64) {
+	if r.peers.Admit(p, peers.ReplyFence) {
+		answer := &wire.Message{Height: r.current.number, Body: &wire.Message_FenceAnswer{FenceAnswer: r.fence.NewAnswer(nonce)}}
+		r.peers.ScheduleMessage(p, peers.Transfer{Kind: peers.TransferFence}, answer)
+	}
+}
+
+func (r *Replica) receiveFenceAnswer(p *peers.Peer, message *wire.Message) {
+	switch {
+	case !p.IsInMesh:
+		r.reportDrop(wire.DropNonMember)
+	case !r.fence.ReceiveAnswer(p.Key, message.GetFenceAnswer()):
+		r.reportDrop(wire.DropUnsolicited)
+	default:
+		r.handshake.positions[p.Key] = getNamedPosition(message)
+	}
+}
+
+// checkCaughtUp sets isCaughtUp once this node has reached the positions of a quorum. A member that may have lost rounds does not count.
+func (r *Replica) checkCaughtUp() {
+	if r.isCaughtUp {
+		return
+	}
+	reached := r.members.Select(func(p *peers.Peer) bool {
+		answered, hasAnswered := r.handshake.positions[p.Key]
+		return hasAnswered && !answered.exceeds(r.getPosition()) && !p.Status.GetSigning().GetMayLackRounds()
+	})
+	if r.members.Self >= 0 && !r.mayLackRounds() {
+		reached.Set(r.members.Self)
+	}
+	r.isCaughtUp = r.members.Committee.IsQuorum(r.members.Committee.SumWeights(reached))
+	r.handshake.caughtUpAt = r.getPosition()
+}
+
+func (r *Replica) mayLackRounds() bool { return r.members.Self >= 0 && r.signing.GetMinRestart() == 0 }
+
+// newSigningStatus returns where this node may sign.
+func (r *Replica) newSigningStatus() *wire.SigningStatus {
+	committeeHash := r.tip.Committee.Hash()
+	status := &wire.SigningStatus{
+		CommitteeTag:     binary.BigEndian.Uint32(committeeHash[:]),
+		Fence:            r.getOpenFence(r.tip.Committee),
+		IsFenced:         r.signing.GetRefusal().IsFenced(),
+		MayLackRounds:    r.mayLackRounds(),
+		MinRestart:       r.signing.GetMinRestart(),
+		RequestedRestart: r.restarts.requester.Requested,
+		EnteredRestart:   r.signing.GetEnteredRestart(),
+		IsRestarting:     r.signing.IsRestarting(),
+	}
+	// A node that is a few rounds behind may not know the pending committee yet.
+	status.PendingFence = r.getOpenFence(cmp.Or(r.documents.byHash[r.tip.Header.PendingCommitteeHash], r.tip.Committee))
+	return status
+}
+
+// getOpenFence returns the fence under committee, or 0 if the chain has passed it.
+func (r *Replica) getOpenFence(committee *chain.Committee) uint64 {
+	if fence := r.signing.GetFence(committee); fence >= r.tip.MinRound() {
+		return fence
+	}
+	return 0
+}

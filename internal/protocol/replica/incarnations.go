@@ -1,0 +1,275 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/restart"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+const (
+	// proofForgeryDelay keeps a peer from causing a pairing with each false claim of an incarnation.
+	proofForgeryDelay = time.Minute
+	// A search of the stored rounds for a restart reads about 20 of them, so searches are spaced and their results kept.
+	restartSearchInterval = time.Second
+	maxFoundRestartCount  = 16
+)
+
+// incarnations is the state of following decided restarts, whether or not this node took part in them.
+type incarnations struct {
+	// proven is the highest restart of the tip's committee that is known to be decided.
+	proven uint64
+	// decision is that of proven until it is applied, or nil. isLinked means that its base links to the stored chain.
+	decision *restart.Ballot
+	isLinked bool
+	retry    peers.Retry
+	// nextNonMemberAt is the earliest time of the next request to a peer outside the committee.
+	nextNonMemberAt time.Duration
+
+	// found holds the restarts that searches of the stored rounds have found.
+	found        []*restart.Ballot
+	nextSearchAt time.Duration
+}
+
+func (i *incarnations) noteDecision(decision *restart.Ballot, isLinked bool) {
+	if decision.Incarnation >= i.proven {
+		i.proven, i.decision, i.isLinked = decision.Incarnation, decision, isLinked
+	}
+}
+
+// observePosition takes in the height that message names. The rounds of a peer in a superseded incarnation are not fetched.
+func (r *Replica) observePosition(p *peers.Peer, message *wire.Message) {
+	if named := getNamedPosition(message); named.exceeds(position{p.Incarnation, p.Height}) {
+		p.Incarnation, p.Height = named.incarnation, named.height
+	}
+	r.limitHeight(p)
+}
+
+func (r *Replica) limitHeight(p *peers.Peer) {
+	if p.Incarnation < max(r.tip.Incarnation, r.incarnations.proven) {
+		p.Height = min(p.Height, r.tip.SealHeight())
+	}
+}
+
+// requestIncarnationProof asks the peers that claim a higher incarnation for the restart that leads there.
+func (r *Replica) requestIncarnationProof() {
+	state := &r.incarnations
+	isHolder := func(p *peers.Peer) bool {
+		return p.IsConnected && p.Incarnation > r.tip.Incarnation && r.clock.HasReached(p.ProofAllowedAt)
+	}
+	if !slices.ContainsFunc(r.peers.List, isHolder) {
+		return
+	}
+
+	var chosen []*peers.Peer
+	for member := range state.retry.ChooseHolders(r.members, r.members.Select(isHolder), r.members.Timing.Unit).All() {
+		chosen = append(chosen, r.members.Peers[member])
+	}
+	// Other peers matter only to a node whose committee is gone.
+	nonMembers := slices.DeleteFunc(slices.Clone(r.peers.List), func(p *peers.Peer) bool {
+		return !isHolder(p) || r.members.Committee.FindMember(p.Key) >= 0
+	})
+	if len(nonMembers) > 0 && r.clock.HasReached(state.nextNonMemberAt) {
+		state.nextNonMemberAt = r.clock.Now + r.members.Timing.Retransmission
+		chosen = append(chosen, nonMembers[r.drawRandom()%uint64(len(nonMembers))])
+	}
+
+	for _, p := range chosen {
+		tipHash := r.tip.Header.Hash()
+		p.IsProofRequested = true
+		r.peers.Send(p, &wire.Message{Height: r.tip.SealHeight(), Body: &wire.Message_IncarnationRequest{IncarnationRequest: tipHash[:]}})
+	}
+}
+
+func (r *Replica) answerIncarnationRequest(p *peers.Peer, request *wire.Message) {
+	if request.GetIncarnation() >= r.tip.Incarnation || !r.peers.Admit(p, peers.ReplyProof) {
+		return
+	}
+	decision := r.findRestartAfter(request.GetIncarnation())
+	if decision == nil {
+		return
+	}
+
+	proof := decision.ProveHeader()
+	base := &decision.Base.Header
+	// A peer that is further behind gets the base by sync.
+	if hash := base.Hash(); base.Height <= request.GetHeight()+1 && !bytes.Equal(hash[:], request.GetIncarnationRequest()) {
+		proof = decision.Prove()
+	}
+	message := &wire.Message{Height: r.current.number, Body: &wire.Message_IncarnationProof{IncarnationProof: proof}}
+	r.peers.ScheduleMessage(p, peers.Transfer{Kind: peers.TransferIncarnationProof}, message)
+}
+
+// findRestartAfter returns the decision of the chain's first restart above incarnation, or nil if it cannot be read now.
+func (r *Replica) findRestartAfter(incarnation uint64) *restart.Ballot {
+	state := &r.incarnations
+	if r.tip.Header.Incarnation <= incarnation {
+		return r.signing.GetTipBallot()
+	}
+	for _, found := range state.found {
+		if found.Base.Header.Incarnation <= incarnation && incarnation < found.Incarnation {
+			return found
+		}
+	}
+	if !r.clock.HasReached(state.nextSearchAt) {
+		return nil
+	}
+	state.nextSearchAt = r.clock.Now + restartSearchInterval
+
+	height := heightsPerRound * uint64(sort.Search(int(r.tip.Header.Height/heightsPerRound), func(index int) bool {
+		stored := r.readRound(heightsPerRound * uint64(index))
+		return stored != nil && stored.Header.Incarnation > incarnation
+	}))
+	base, successor := r.readRound(height-heightsPerRound), r.readRound(height)
+	if base == nil || successor == nil {
+		return nil
+	}
+	found := restart.NewSuccessorBallot(base, successor)
+	state.found = append(state.found[max(len(state.found)-maxFoundRestartCount+1, 0):], found)
+	return found
+}
+
+func (r *Replica) receiveIncarnationProof(p *peers.Peer, proof *wire.BallotProof) {
+	claim, _ := restart.ParseClaim(proof.GetBallot())
+	isRequested := p.IsProofRequested
+	p.IsProofRequested = false
+	if !isRequested || claim.Incarnation <= r.tip.Incarnation {
+		r.reportDrop(wire.DropUnsolicited)
+		return
+	}
+
+	decision, err := r.signing.GetChain().VerifyDecision(proof)
+	switch {
+	case decision != nil && decision.Claim == claim:
+		r.incarnations.noteDecision(decision, err == nil)
+	// A node that has yet to fetch a handover cannot verify the restarts of the next committee.
+	case !errors.Is(err, restart.ErrOtherCommittee):
+		p.ProofAllowedAt = r.clock.Now + proofForgeryDelay
+		r.reportDrop(wire.DropInvalid)
+	}
+}
+
+// applyRestartDecision moves the tip to the base of a decided restart, or toward it, and reports whether it has.
+func (r *Replica) applyRestartDecision() bool {
+	state := &r.incarnations
+	decision := state.decision
+	switch {
+	case decision == nil || decision.Incarnation <= r.tip.Incarnation:
+		state.decision = nil
+		return false
+	// The driver truncates before it stores this step's rounds, which must become orphans too.
+	case len(r.output.Rounds) > 0:
+		r.clock.WakeAt = r.clock.Now
+		return false
+	case state.isLinked:
+		return r.adoptBase(decision)
+	default:
+		state.decision = nil
+		return r.leaveDroppedBranch(&decision.Base.Header)
+	}
+}
+
+// adoptBase makes the base of decision the tip. The base is a stored round, or the child of one.
+func (r *Replica) adoptBase(decision *restart.Ballot) bool {
+	base, header := decision.GetStorableBase(), &decision.Base.Header
+	if r.requireDocument(header.NextCommitteeHash) == nil {
+		return false
+	}
+	r.incarnations.decision = nil
+
+	isHandover := header.NextCommitteeHash != r.tip.Committee.Hash()
+	switch {
+	case r.rewindTip(header.Height, header.Hash()):
+	case base != nil && r.rewindTip(header.Height-heightsPerRound, header.PreviousHash):
+		transcript := decision.Transcript
+		if transcript == nil {
+			transcript = r.current.pool.FindTranscript(header)
+		}
+		r.publish(Published{Round: base, Transcript: transcript})
+	default:
+		return false
+	}
+
+	// The next committee may already continue from the handover's own certificate, in the header's incarnation.
+	if isHandover {
+		r.enterInstance(nil)
+	} else {
+		r.tip.Incarnation = decision.Incarnation
+		r.enterInstance(decision)
+	}
+	r.output.Events = append(r.output.Events, Event{Kind: EventIncarnation, Height: r.current.number, Round: decision.Incarnation})
+	return true
+}
+
+// leaveDroppedBranch truncates the incarnations that a restart on base has dropped. Sync then fetches the rounds up to base.
+func (r *Replica) leaveDroppedBranch(base *chain.Header) bool {
+	if r.tip.Incarnation <= base.Incarnation || base.Height == 0 {
+		return false
+	}
+	for height := min(r.tip.Header.Height, base.Height-heightsPerRound); ; height -= heightsPerRound {
+		stored := r.readRound(height)
+		if stored == nil {
+			return false
+		}
+		if stored.Header.Incarnation <= base.Incarnation && (stored.IsCertified() || stored.Header.IsHandover()) {
+			isRewound := r.rewindTip(height, stored.Header.Hash())
+			if isRewound {
+				r.tip.Incarnation = stored.Header.Incarnation
+				r.enterInstance(nil)
+			}
+			return isRewound
+		}
+	}
+}
+
+// rewindTip makes the stored round of height the tip if it has hash, and reports that. It never undoes a handover.
+func (r *Replica) rewindTip(height uint64, hash chain.Hash) bool {
+	stored := r.readRound(height)
+	if stored == nil || stored.Header.Hash() != hash || stored.Header.NextCommitteeHash != r.tip.Committee.Hash() {
+		return false
+	}
+	if height == r.tip.Header.Height {
+		return true
+	}
+
+	if height == 0 {
+		r.tip, r.tipRound = r.config.Genesis.Tip(), nil
+	} else {
+		committee, err := r.loadDocument(stored.Header.CommitteeHash)
+		if err != nil {
+			return false
+		}
+		r.tip, r.tipRound = chain.NewTip(r.config.Genesis, stored, committee, r.tip.Committee), stored
+	}
+	r.storedHeight = height
+	r.output.Truncation = &Truncation{Height: height}
+	r.incarnations.found = nil
+	r.bases.dropAbove(height)
+	r.output.Certificates = slices.DeleteFunc(r.output.Certificates, func(base chain.CertifiedHeader) bool { return base.Height > height })
+	return true
+}
+
+// readRound returns the round of height on the chain that ends at the tip, or nil. That of height 0 has the genesis header.
+func (r *Replica) readRound(height uint64) *chain.Round {
+	switch {
+	case height == 0:
+		return &chain.Round{Header: *r.config.Genesis.Header()}
+	case height == r.tip.Header.Height:
+		return r.tipRound
+	case height > r.tip.Header.Height:
+		return nil
+	}
+	for _, published := range r.output.Rounds {
+		if published.Round.Header.Height == height {
+			return published.Round
+		}
+	}
+	stored, _ := r.config.History.RoundAtHeight(height) // A pruned or damaged round gives nil.
+	return stored
+}

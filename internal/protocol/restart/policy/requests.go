@@ -1,0 +1,248 @@
+// Package policy decides when a member requests and enters a restart, and drives the views of that restart.
+// It only asks package restart to sign, so a defect here costs time and never agreement.
+package policy
+
+import (
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+const (
+	// maxTimeoutShift is how often the restart timeout doubles.
+	maxTimeoutShift = 6
+	// connectRetransmissions intervals after its start, a process has connected to every reachable member.
+	connectRetransmissions = 2
+)
+
+// Situation is what requests depend on.
+type Situation struct {
+	Members *peers.Members
+	Tip     *chain.Tip
+	// Own is this member's status.
+	Own *wire.SigningStatus
+}
+
+// getStatus returns the status of member if it is connected and has the same committee, or nil.
+func (s Situation) getStatus(member int) *wire.SigningStatus {
+	if member == s.Members.Self {
+		return s.Own
+	}
+	p := s.Members.Peers[member]
+	if status := p.Status.GetSigning(); p.IsConnected && status.GetCommitteeTag() == s.Own.GetCommitteeTag() {
+		return status
+	}
+	return nil
+}
+
+// isAhead reports whether p claims a decision that this member lacks.
+func (s Situation) isAhead(p *peers.Peer) bool {
+	return p.IsConnected && (p.Incarnation > s.Tip.Incarnation || p.Height > s.Tip.SealHeight()+1)
+}
+
+// isFenced reports whether a member with status signs nothing in this member's open instance: its restart, or else its round.
+func (s Situation) isFenced(member int, status *wire.SigningStatus) bool {
+	p := s.Members.Peers[member]
+	switch entered := s.Own.GetEnteredRestart(); {
+	case s.isAhead(p):
+		return false
+	case entered != 0 && status.GetEnteredRestart() == entered:
+		return !status.GetIsRestarting()
+	case entered != 0:
+		return status.GetMinRestart() == 0 || status.GetMinRestart() > entered
+	case member == s.Members.Self || p.Incarnation == s.Tip.Incarnation && p.Status.GetTipRound() == s.Tip.Header.Round:
+		return status.GetIsFenced()
+	default:
+		return status.GetFence() >= s.Tip.MinRound() || status.GetEnteredRestart() > max(s.Tip.Incarnation, s.Tip.Header.Round)
+	}
+}
+
+// ClassifyMembers divides the connected members, with this one, by whether they may sign in the open instance.
+func (s Situation) ClassifyMembers() (signers, fenced chain.Bitmap) {
+	signers, fenced = s.Members.NewBitmap(), s.Members.NewBitmap()
+	for member := range s.Members.Peers {
+		switch status := s.getStatus(member); {
+		case status == nil:
+		case s.isFenced(member, status):
+			fenced.Set(member)
+		default:
+			signers.Set(member)
+		}
+	}
+	return signers, fenced
+}
+
+// findReadyRestart returns the lowest restart that this member and a connected quorum can enter.
+func (s Situation) findReadyRestart() (restart uint64, isReady bool) {
+	var restarts []chain.Weighted[uint64]
+	for member, p := range s.Members.Peers {
+		if lowest := s.getStatus(member).GetMinRestart(); lowest != 0 && !s.isAhead(p) {
+			restarts = append(restarts, chain.Weighted[uint64]{Value: lowest, Weight: s.Members.GetWeight(member)})
+		}
+	}
+	restart, isReady = chain.FindWeightedQuantile(restarts, s.Members.Committee.IsQuorum)
+	return max(restart, s.Own.GetMinRestart()), isReady && restart <= chain.MaxRound
+}
+
+// Requester holds a member's request for a restart. Requests are amplified like ticks.
+type Requester struct {
+	// Requested is the restart that this member requests, or 0.
+	Requested uint64
+
+	// requestedAt is when Requested last rose.
+	startedAt, requestedAt time.Duration
+	// The tip has had tipHeight and tipIncarnation since tipChangedAt.
+	tipHeight, tipIncarnation uint64
+	tipChangedAt              time.Duration
+	// stalledSince is when the open instance was first due beside a quorum that could restart, or 0.
+	stalledSince time.Duration
+	// quorumAt is when a quorum first requested the restart to enter, or 0. enteredQuorumAt is that time for the entered one.
+	quorumAt, enteredQuorumAt time.Duration
+	// restartCount restarts were entered since the last certified round.
+	restartCount int
+}
+
+// Clock gives a Requester the round numbers of the wall clock.
+type Clock struct {
+	// Horizon is the highest round that may be requested.
+	Horizon uint64
+	// GetDueRound returns the newest due round, and schedules a step for the next. Beyond minRound it follows a quorum's clocks.
+	GetDueRound func(minRound uint64) uint64
+}
+
+// Advance updates Requested, and returns the restart to enter now, or 0.
+func (r *Requester) Advance(s Situation, clock Clock) uint64 {
+	r.observeTip(s)
+	minRestart := s.Own.GetMinRestart()
+	if minRestart == 0 || r.Requested < minRestart || r.Requested > clock.Horizon {
+		r.Requested = 0
+	}
+	if minRestart == 0 {
+		return 0
+	}
+
+	r.requestIfStalled(s, clock)
+	if amplified := r.findRequested(s, s.Members.Committee.ExceedsThird); minRestart <= amplified && amplified <= clock.Horizon {
+		r.raiseRequest(s, amplified)
+	}
+
+	restart := r.findRequested(s, s.Members.Committee.IsQuorum)
+	if restart < minRestart || restart > clock.Horizon {
+		r.quorumAt = 0
+		return 0
+	}
+	// A member that moves on to a higher restart has already waited for its peers' rounds.
+	if r.quorumAt == 0 && s.Own.GetIsRestarting() {
+		r.quorumAt = r.enteredQuorumAt
+	}
+	s.Members.Clock.SetOnce(&r.quorumAt)
+	enterAt := r.findEnterTime(s)
+	s.Members.Clock.ScheduleAt(enterAt)
+	if !s.Members.Clock.HasReached(enterAt) {
+		return 0
+	}
+
+	r.enteredQuorumAt, r.quorumAt, r.stalledSince = r.quorumAt, 0, 0
+	r.restartCount++
+	return restart
+}
+
+func (r *Requester) observeTip(s Situation) {
+	s.Members.Clock.SetOnce(&r.startedAt)
+	if r.tipHeight == s.Tip.Header.Height && r.tipIncarnation == s.Tip.Incarnation {
+		return
+	}
+	// A successful restart does not restore the timeout, or restarts could abort one slow round after another.
+	if s.Tip.Incarnation == s.Tip.Header.Incarnation {
+		r.restartCount = 0
+	}
+	r.tipHeight, r.tipIncarnation = s.Tip.Header.Height, s.Tip.Incarnation
+	r.tipChangedAt, r.stalledSince = s.Members.Clock.Now, 0
+}
+
+// requestIfStalled requests the newest due round if the open instance has no quorum of signers. Faulty members can
+// claim to be signers, so a timeout has the same effect. Without a fenced member, a restart would gain nothing.
+func (r *Requester) requestIfStalled(s Situation, clock Clock) {
+	m := s.Members
+	signers, fenced := s.ClassifyMembers()
+	if fenced.Count() == 0 && s.Own.GetEnteredRestart() == 0 {
+		r.stalledSince = 0
+		return
+	}
+	readyRestart, isReady := s.findReadyRestart()
+	if stamp := s.Tip.MinRound(); !isReady || clock.GetDueRound(stamp) < stamp {
+		r.stalledSince = 0
+		return
+	}
+
+	if m.Committee.IsQuorum(m.Committee.SumWeights(signers)) && !r.hasTimedOut(s, clock) {
+		return
+	}
+	// At short periods, requests that rose with each round would make every member enter another restart.
+	isAwaited := r.Requested >= readyRestart && !m.Clock.HasReached(r.requestedAt+m.Timing.Retransmission)
+	if due := clock.GetDueRound(readyRestart); due >= readyRestart && r.quorumAt == 0 && !isAwaited {
+		r.raiseRequest(s, due)
+	}
+}
+
+func (r *Requester) raiseRequest(s Situation, restart uint64) {
+	if restart > r.Requested {
+		r.Requested, r.requestedAt = restart, s.Members.Clock.Now
+	}
+}
+
+// hasTimedOut counts from when the open instance is due on the clocks of a quorum, so that one fast clock requests nothing.
+func (r *Requester) hasTimedOut(s Situation, clock Clock) bool {
+	m := s.Members
+	if clock.GetDueRound(0) < s.Tip.MinRound() {
+		return false
+	}
+	m.Clock.SetOnce(&r.stalledSince)
+	// A seal can wait a quarter period for the commits of slow members.
+	timeoutAt := r.stalledSince + m.GetStallTimeout()<<min(r.restartCount, maxTimeoutShift) + s.Tip.Genesis.Period()/4
+	m.Clock.ScheduleAt(timeoutAt)
+	return m.Clock.HasReached(timeoutAt)
+}
+
+// findRequested returns the highest restart that members of a weight that isEnough accepts have reached, or 0.
+func (r *Requester) findRequested(s Situation, isEnough func(weight uint64) bool) uint64 {
+	var requests []chain.Weighted[int64]
+	for member := range s.Members.Peers {
+		status := s.getStatus(member)
+		requested := status.GetRequestedRestart()
+		if member == s.Members.Self {
+			requested = r.Requested
+		}
+		// Negated rounds sort from the highest.
+		if reached := min(max(requested, status.GetEnteredRestart()), chain.MaxRound); reached != 0 {
+			requests = append(requests, chain.Weighted[int64]{Value: -int64(reached), Weight: s.Members.GetWeight(member)})
+		}
+	}
+	negated, isFound := chain.FindWeightedQuantile(requests, isEnough)
+	if !isFound {
+		return 0
+	}
+	return uint64(-negated)
+}
+
+// findEnterTime lets this member fetch the rounds of every reachable peer first, so that its entry protects them.
+func (r *Requester) findEnterTime(s Situation) (enterAt time.Duration) {
+	for member := range s.Members.Peers {
+		if s.getStatus(member) == nil {
+			enterAt = r.startedAt + connectRetransmissions*s.Members.Timing.Retransmission
+		}
+	}
+	for _, p := range s.Members.List {
+		if p.IsInMesh && s.isAhead(p) {
+			return max(enterAt, max(r.quorumAt, r.tipChangedAt)+s.Members.GetStallTimeout())
+		}
+	}
+	return enterAt
+}
+
+// GetFetchDeadline returns until when the entered restart waits for the proof of a higher entry. Each fetched round extends it.
+func (r *Requester) GetFetchDeadline(members *peers.Members) time.Duration {
+	return max(r.enteredQuorumAt, r.tipChangedAt) + members.GetStallTimeout()
+}

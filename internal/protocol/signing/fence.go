@@ -1,0 +1,76 @@
+package signing
+
+import "github.com/pico-markets/oracle/chain"
+
+// Refusal is the reason for which a member signs nothing in the round after its tip.
+type Refusal int
+
+// The refusals. A restart can end those from RefusalBehindLog on.
+const (
+	NoRefusal Refusal = iota
+	// RefusalCheckpoint means that the height is known to be decided.
+	RefusalCheckpoint
+	// RefusalNoHistory means that no header can be built on the tip.
+	RefusalNoHistory
+	// RefusalHorizon means that the round is not due on any clock within the allowed skew of this member's.
+	RefusalHorizon
+	// RefusalBehindLog means that the member has lost a stored round, and with it the votes of that round.
+	RefusalBehindLog
+	RefusalRestart
+	RefusalLostLog
+	RefusalFence
+)
+
+// IsFenced reports whether r lasts until the next decision, so that the committee needs a quorum of other members or a restart.
+func (r Refusal) IsFenced() bool { return r >= RefusalBehindLog }
+
+// GetRefusal returns why this node, if it is a member, signs nothing at the current height.
+func (s *State) GetRefusal() Refusal {
+	switch stamp := s.tip.MinRound(); {
+	case s.isBelowCheckpoint():
+		return RefusalCheckpoint
+	case s.isBehindLog:
+		return RefusalBehindLog
+	case s.GetEnteredRestart() != 0:
+		return RefusalRestart
+	case s.GetLostThrough() != 0:
+		return RefusalLostLog
+	case s.log.isClosed || stamp <= s.config.Fence.GetRound(s.tip.Committee):
+		return RefusalFence
+	case !s.tip.HasHistory():
+		return RefusalNoHistory
+	// The fence of a later process covers only the rounds up to its horizon.
+	case max(stamp, s.current.round) > s.config.Fence.Horizon():
+		return RefusalHorizon
+	default:
+		return NoRefusal
+	}
+}
+
+func (s *State) isBelowCheckpoint() bool { return s.tip.Header.Height < s.config.CheckpointHeight }
+
+// GetFence returns the highest stamp at which this process signs nothing in the instances of committee.
+func (s *State) GetFence(committee *chain.Committee) uint64 {
+	return max(s.config.Fence.GetRound(committee), s.config.Fence.LimitLoss(committee, s.log.lostThrough))
+}
+
+// GetLostThrough returns the highest stamp of a signature that a lost log may have held, or 0 once a decision has passed it.
+func (s *State) GetLostThrough() uint64 {
+	if lostThrough := s.config.Fence.LimitLoss(s.tip.Committee, s.log.lostThrough); lostThrough >= s.tip.MinRound() {
+		return lostThrough
+	}
+	return 0
+}
+
+func (s *State) markLogLost() {
+	s.isLossRecent = true
+	s.ObserveFenceStart()
+}
+
+// ObserveFenceStart must follow each further restart.Fence.Start. The clock that has dated a loss may have been behind.
+func (s *State) ObserveFenceStart() {
+	if s.isLossRecent {
+		s.log.lostThrough = max(s.log.lostThrough, s.config.Fence.Limit())
+		s.log.writePromises()
+	}
+}
