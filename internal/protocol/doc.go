@@ -1,8 +1,8 @@
 // Package protocol groups the pure protocol, which has no goroutine, socket, file or clock of its own.
 //
-// The safety packages decide what may be signed or accepted: signing, consensus, pool, recovery and
+// The safety packages decide what may be signed or accepted: signing, consensus, pool, restart and
 // blocksync/verification. They import no clock and no policy, and `oracle-sim mutate` checks their tests.
-// The policy packages decide when, and to whom it goes: round, pacemaker, broadcast, peers and blocksync.
+// The policy packages decide when, and to whom it goes: round, pacemaker, restart/policy, broadcast, peers and blocksync.
 // Package replica joins them, and its Machine is all that a driver sees.
 //
 // # A step

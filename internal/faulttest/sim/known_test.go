@@ -38,7 +38,7 @@ func TestKnownCatchUpOfANeededMemberExceedsAPeriod(t *testing.T) {
 }
 
 // Nodes 4 and 5, half of the next committee, crash after the change is scheduled. The whole first committee keeps running.
-func TestKnownHandoverToAStoppedQuorumHalts(t *testing.T) {
+func TestChangeToAStoppedQuorumIsDropped(t *testing.T) {
 	const nodeCount = 6
 	config := sim.NewConfig(nodeCount)
 	config.Committees = []sim.Committee{sim.NewCommittee(nodeCount, sim.ListNodes(0, 4)), sim.NewCommittee(nodeCount, sim.ListNodes(2, 6))}
@@ -50,12 +50,8 @@ func TestKnownHandoverToAStoppedQuorumHalts(t *testing.T) {
 	config.Faults = append(config.Faults, sim.Fault{At: crashAt, Nodes: []int{4, 5}, Effect: sim.Crash{}})
 
 	result := runAttack(t, &config)
-	var violation error
-	if last := result.Rounds[len(result.Rounds)-1].Round.Header; last.Round < config.Rounds {
-		require.True(t, last.IsHandover())
-		violation = fmt.Errorf("the chain halts at the handover in round %d, expected %d rounds", last.Round, config.Rounds)
-	}
-	knownbug.ExpectFailure(t, "KP10", violation)
+	require.NotNil(t, result.FindRound(config.Rounds))
+	require.Equal(t, result.Committees[0].Hash(), result.FindRound(config.Rounds).Round.Header.NextCommitteeHash)
 }
 
 func TestHistoryRequestsOfANonMemberLeaveHalfOfAnUplink(t *testing.T) {

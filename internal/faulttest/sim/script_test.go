@@ -87,7 +87,7 @@ func (s *script) signSecondCommit(message *wire.Message) *wire.Message {
 }
 
 func (s *script) signVote(node int, height uint64, vote chain.Vote) *wire.Message {
-	share := s.GetSigner(node).SignShare(vote.Message(s.FindTip(height).Scope(), height))
+	share := s.GetSigner(node).SignShare(vote.Message(s.FindTip(max(height, 1)).Scope(), height))
 	return &wire.Message{Height: height, Body: &wire.Message_Vote{Vote: wire.NewVote(vote, share)}}
 }
 
