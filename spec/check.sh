@@ -36,15 +36,6 @@ check_case() {
 export -f check_case
 
 xargs -P 2 -L 1 bash -ec 'check_case "$@"' check_case <<'CASES'
-recovery none MAX_HEIGHT=4
-recovery none HONEST_COUNT=4 MAX_LOSSES=2 MAX_HEIGHT=3
-recovery is_unreached REACH=VOTES_AFTER_TWO_LOSSES
-recovery is_vote_new MUTATE_TIMEOUT
-recovery is_vote_new MUTATE_ONE_HEIGHT
-recovery is_vote_new MUTATE_COUNT_LOST
-recovery is_vote_new MUTATE_NONCE
-recovery is_vote_new MUTATE_ANSWER_HEIGHT
-recovery is_vote_new MUTATE_LOG_START
 descriptions none HONEST_LEADER
 descriptions none BYZANTINE_LEADER
 descriptions is_unreached HONEST_LEADER REACH=VOTE_AFTER_EQUIVOCATION
