@@ -28,9 +28,9 @@ func newFeedCommand() *cobra.Command {
 	var isJSON, mustProbe bool
 	check := &cobra.Command{
 		Use:   "check [PAIR...]",
-		Short: "Show each quote, its state, and the vendor failures that each pair survives",
+		Short: "Show each quote, each pair's bounds, and the vendor failures that it survives",
 		Long: "Show the running validator's last sample of the current and pending pairs. If it is not running, or lacks a given\n" +
-			"pair, read the configured sources directly. The exit status is 1 if a source fails or an open pair has no price.",
+			"pair, read the configured sources directly. The exit status is 1 if a source fails or an open pair has no estimate.",
 		RunE: func(command *cobra.Command, pairs []string) error {
 			view, err := checkFeed(command.Context(), homeDirectory, pairs, mustProbe, timeout)
 			if err != nil {
@@ -80,7 +80,7 @@ func printSourceView(output io.Writer, view doctor.SourceView) error {
 				pair.Pair, quote.Source, quote.Symbol, quote.Price, formatQuoteAge(quote.AgeMs),
 				formatQuoteAge(quote.LastChangeMs), quote.State)
 		}
-		fmt.Fprintf(table, "%s\t(report)\t-\t%s\t-\t-\t%s\n", pair.Pair, pair.Price, describeOutcome(pair))
+		fmt.Fprintf(table, "%s\t(report)\t-\t%s\t-\t-\t%s\n", pair.Pair, pair.Estimate, describeOutcome(pair))
 	}
 	fmt.Fprintln(table, "\nSOURCE\tSTATE\tSYMBOLS\tLATENCY\tERROR")
 	for _, source := range view.Sources {
@@ -102,12 +102,15 @@ func describeOutcome(pair feed.PairStatus) string {
 	switch {
 	case pair.Outcome == feed.OutcomeClosed:
 		return string(pair.Outcome)
-	case pair.Outcome != feed.OutcomePriced:
+	case !pair.HasEstimate():
 		return fmt.Sprintf("abstain (%s)", pair.Outcome)
-	case pair.SurvivedFailures == 0:
-		return "priced, survives no vendor failure: needs " + strings.Join(pair.DependsOn, ", ")
 	}
-	return fmt.Sprintf("priced, survives the failure of %d of the vendors", pair.SurvivedFailures)
+	redundancy := fmt.Sprintf("survives the failure of %d of the vendors", pair.SurvivedFailures)
+	if pair.SurvivedFailures == 0 {
+		redundancy = "survives no vendor failure: needs " + strings.Join(pair.DependsOn, ", ")
+	}
+	return fmt.Sprintf("%s, %s; bounds %s to %s, evidence age %s",
+		pair.Outcome, redundancy, pair.LowerBound, pair.UpperBound, formatQuoteAge(pair.EvidenceAgeMs))
 }
 
 func formatQuoteAge(milliseconds *int64) string {

@@ -36,9 +36,9 @@ func BenchmarkSample(b *testing.B) {
 				config.Sources[index].ConvertVia = test.convertVia
 			}
 			f := StartFeed(b, config, Options{Period: time.Hour, Transport: HandlerTransport{serveMoving(prices)}})
-			require.Eventually(b, func() bool { return f.Sample(pairs)[0] != chain.NoPrice }, time.Minute, time.Second)
+			require.Eventually(b, func() bool { return f.Sample(pairs).Prices[0] != chain.NoPrice }, time.Minute, time.Second)
 			for b.Loop() {
-				if f.Sample(pairs)[0] == chain.NoPrice {
+				if f.Sample(pairs).Prices[0] == chain.NoPrice {
 					b.Fatal("the first pair has no price")
 				}
 			}

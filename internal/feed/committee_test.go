@@ -138,7 +138,7 @@ func (c *committeeTest) countAbstentions(t *testing.T, roundCount int) (abstenti
 	for range roundCount {
 		c.runUntil(time.Now().Add(c.period))
 		for _, sampled := range c.members {
-			prices := sampled.feed.Sample(c.market.Pairs())
+			prices := feed.SampleFirmPrices(sampled.feed, c.market.Pairs())
 			c.unpricedCount += len(prices) - countPriced(prices)
 			for index, price := range prices {
 				books := c.model.listBooks(index, sampled.vendors)
@@ -229,7 +229,7 @@ func TestStreamsThatFreezeShortlyBeforeASamplePriceNothing(t *testing.T) {
 				expectExcessAbstentions(t, "KE22", c.unpricedCount, 39)
 				c.runUntil(time.Now().Add(period))
 				for _, sampled := range c.members {
-					require.Zero(t, countPriced(sampled.feed.Sample(c.market.Pairs())))
+					require.Zero(t, countPriced(feed.SampleFirmPrices(sampled.feed, c.market.Pairs())))
 				}
 			})
 		})

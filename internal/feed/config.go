@@ -34,7 +34,7 @@ type Config struct {
 type SourceConfig struct {
 	// Name labels the source in logs and metrics. The default is Preset or Stream.
 	Name string `toml:"name,omitempty"`
-	// Vendor groups the sources that share one vote. The default follows from URL.
+	// Vendor groups the sources that count as one. The default follows from URL.
 	Vendor string `toml:"vendor,omitempty"`
 	// Preset supplies the defaults for URL, MinInterval and ResponseFormat.
 	Preset string `toml:"preset,omitempty"`

@@ -178,7 +178,7 @@ func countAbstentionsBesideNoise(t *testing.T, halfSpread, drift float64) (abste
 			if elapsed <= time.Minute || elapsed%gapPeriod != 0 {
 				continue
 			}
-			for _, price := range f.Sample(pairs) {
+			for _, price := range SampleFirmPrices(f, pairs) {
 				if price == chain.NoPrice {
 					abstentionCount++
 				} else {

@@ -136,10 +136,10 @@ func TestQuietQuoteOfALateStreamSetsNoPrice(t *testing.T) {
 				current.table.HandleHeartbeat(time.Now())
 			}
 			if elapsed == lagsAt {
-				requirePrice(t, 100, f.Sample([]string{"X-USD"})[0])
+				requirePrice(t, 100, SampleFirmPrices(f, []string{"X-USD"})[0])
 			}
 		}
-		requirePrice(t, 0, f.Sample([]string{"X-USD"})[0])
+		requirePrice(t, 0, SampleFirmPrices(f, []string{"X-USD"})[0])
 	})
 }
 

@@ -32,7 +32,7 @@ func measureGap(f *feed.Feed, pairs []string, expectedCount int, duration time.D
 	lowestCount = expectedCount
 	for range duration / interval {
 		time.Sleep(interval)
-		if count := countPriced(f.Sample(pairs)); count < expectedCount {
+		if count := countPriced(feed.SampleFirmPrices(f, pairs)); count < expectedCount {
 			lowestCount = min(lowestCount, count)
 			gap += interval
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
@@ -56,10 +57,10 @@ func extendSets(sets []liveness.VendorSet, vendors liveness.VendorSet) (larger [
 	return larger
 }
 
-// findFatalVendors returns the union of the sets whose outage leaves planned without a price.
+// findFatalVendors returns the union of the sets whose outage leaves planned without an estimate.
 func (a *failureAnalysis) findFatalVendors(planned *pairPlan, sets []liveness.VendorSet) (fatalVendors liveness.VendorSet) {
 	for _, set := range sets {
-		if a.evaluators[set].evaluatePair(planned).Outcome != OutcomePriced {
+		if a.evaluators[set].evaluatePair(planned).estimate == chain.NoPrice {
 			fatalVendors |= set
 		}
 	}
@@ -77,7 +78,7 @@ func (f *Feed) countFragilePairs() (count float64) {
 
 	a := newFailureAnalysis(taken, 1)
 	for _, planned := range taken.plan.pairs {
-		if a.evaluators[0].evaluatePair(planned).Outcome == OutcomePriced && a.findFatalVendors(planned, a.failureSets[0]) != 0 {
+		if a.evaluators[0].evaluatePair(planned).estimate != chain.NoPrice && a.findFatalVendors(planned, a.failureSets[0]) != 0 {
 			count++
 		}
 	}
@@ -86,16 +87,15 @@ func (f *Feed) countFragilePairs() (count float64) {
 
 func (a *failureAnalysis) describePair(planned *pairPlan) PairStatus {
 	healthy := a.evaluators[0]
-	decision := healthy.evaluatePair(planned)
-	status := PairStatus{Pair: planned.pair, Price: toPrice(decision.Value), Outcome: decision.Outcome}
-	for index, v := range healthy.ballot.Votes {
+	status := newPairStatus(planned.pair, healthy.evaluatePair(planned))
+	for index, term := range healthy.fusion.Terms {
 		described := &planned.inputs[index]
 		status.Quotes = append(status.Quotes, QuoteStatus{
-			Source: a.sources[described.sourceIndex].Name, Symbol: described.symbol, Price: toPrice(v.Value), State: v.State,
-			AgeMs: getAgeMs(a.takenAt, v.ObservedAt), LastChangeMs: getAgeMs(a.takenAt, v.ChangedAfter),
+			Source: a.sources[described.sourceIndex].Name, Symbol: described.symbol, Price: toPrice(term.Value), State: term.State,
+			AgeMs: getAgeMs(a.takenAt, term.ObservedAt), LastChangeMs: getAgeMs(a.takenAt, term.ChangedAfter),
 		})
 	}
-	if decision.Outcome != OutcomePriced {
+	if status.Estimate == chain.NoPrice {
 		return status
 	}
 
@@ -124,13 +124,13 @@ func (s *snapshot) listVendorNames(vendors liveness.VendorSet) (names []string) 
 func (s *snapshot) listConversionWarnings() (warnings []string) {
 	current := s.newEvaluator(0)
 	for index, conversion := range s.plan.conversions {
-		rate := &current.rates[index]
+		rate := current.rates[index]
 		vendorNames := strings.Join(s.listVendorNames(rate.Vendors), ", ")
 		var problem string
 		switch {
 		case rate.Outcome == OutcomeClosed:
 			continue
-		case rate.Outcome != OutcomePriced:
+		case rate.Estimate == 0:
 			problem = fmt.Sprintf("has no price (%s), so no quote is converted by it", rate.Outcome)
 		case rate.IsContinued:
 			problem = fmt.Sprintf("depends on %s, which may continue it only near its last agreed value, and not after a restart",
@@ -138,8 +138,10 @@ func (s *snapshot) listConversionWarnings() (warnings []string) {
 		case rate.SharedVendors != 0:
 			problem = fmt.Sprintf("depends on %s, so all quotes converted by it count as one vote of that vendor; add a source of %s",
 				vendorNames, conversion.pair)
-		case rate.SupportCount == 1:
+		case bits.OnesCount32(uint32(rate.Vendors)) == 1:
 			problem = fmt.Sprintf("depends on %s, which can alone move or remove all quotes converted by it", vendorNames)
+		case newPairReport(rate.Result).outcome != OutcomePriced:
+			problem = fmt.Sprintf("is uncertain (%s), and so is every quote converted by it", newPairReport(rate.Result).outcome)
 		default:
 			continue
 		}
@@ -167,7 +169,7 @@ func (f *Feed) CountOpenPairs(pairs []string) (count int) {
 
 	current := taken.newEvaluator(0)
 	for index, pair := range pairs {
-		if planned := taken.plan.findPair(pair, index); planned == nil || current.evaluatePair(planned).Outcome != OutcomeClosed {
+		if planned := taken.plan.findPair(pair, index); planned == nil || current.evaluatePair(planned).outcome != OutcomeClosed {
 			count++
 		}
 	}

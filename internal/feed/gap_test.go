@@ -71,7 +71,7 @@ func (g *gapTest) sampleAt(elapsed time.Duration) chain.Price {
 			current.table.HandleHeartbeat(time.Now())
 		}
 	}
-	return g.feed.Sample([]string{"X-USD", "BUSY-USD"})[0]
+	return SampleFirmPrices(g.feed, []string{"X-USD", "BUSY-USD"})[0]
 }
 
 // newStreamQuote returns a narrow book whose last new order was at orderedAt.

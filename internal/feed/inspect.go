@@ -34,17 +34,40 @@ type SourceStatus struct {
 	LatencyMs   int64 `json:"latency_ms"`
 }
 
-// PairStatus is a pair's price, which is chain.NoPrice for an abstention, and its inputs.
+// PairStatus is the report of a pair, and its inputs.
 type PairStatus struct {
-	Pair    string      `json:"pair"`
-	Price   chain.Price `json:"price"`
-	Outcome Outcome     `json:"outcome"`
-	// SurvivedFailures is the number of vendors, whichever they are, whose outage leaves the pair priced.
+	Pair string `json:"pair"`
+	// Price is Estimate if Outcome is OutcomePriced, and otherwise chain.NoPrice.
+	Price chain.Price `json:"price"`
+	// Estimate, the bounds and EvidenceAgeMs are absent for an abstention.
+	Estimate      chain.Price `json:"estimate"`
+	LowerBound    chain.Price `json:"lower_bound"`
+	UpperBound    chain.Price `json:"upper_bound"`
+	EvidenceAgeMs *int64      `json:"evidence_age_ms"`
+	Outcome       Outcome     `json:"outcome"`
+	// SurvivedFailures is the number of vendors, whichever they are, whose outage leaves the pair an estimate.
 	SurvivedFailures int `json:"survived_failures"`
-	// DependsOn names the first source of each vendor whose outage alone takes the price away.
+	// DependsOn names the first source of each vendor whose outage alone takes the estimate away.
 	DependsOn []string      `json:"depends_on,omitempty"`
 	Quotes    []QuoteStatus `json:"quotes"`
 }
+
+func newPairStatus(pair string, report pairReport) PairStatus {
+	status := PairStatus{
+		Pair: pair, Estimate: report.estimate, Outcome: report.outcome,
+		LowerBound: report.bounds.LowerBound(report.estimate), UpperBound: report.bounds.UpperBound(report.estimate),
+	}
+	if report.outcome == OutcomePriced {
+		status.Price = report.estimate
+	}
+	if age, isKnown := report.bounds.Age.Duration(); isKnown && report.estimate != chain.NoPrice {
+		status.EvidenceAgeMs = new(age.Milliseconds())
+	}
+	return status
+}
+
+// HasEstimate is false for an abstention.
+func (s PairStatus) HasEstimate() bool { return s.Estimate != chain.NoPrice }
 
 // QuoteStatus is one source's quote, after inversion and conversion.
 type QuoteStatus struct {
@@ -66,7 +89,7 @@ func (f *Feed) Inspect() Inspection {
 	shown := f.lastSample.clone()
 	if shown.plan == nil || now.Sub(shown.takenAt) > 2*f.schedule.period {
 		f.takeSnapshot(shown, now, false)
-		shown.decidePairs(shown.plan.listPairs())
+		shown.fusePairs(shown.plan.listPairs())
 	}
 	inspection := Inspection{AgeMs: now.Sub(shown.takenAt).Milliseconds(), Sources: shown.sources, Warnings: slices.Clone(f.plan.warnings)}
 	if f.reloadError != nil {
@@ -134,20 +157,20 @@ func (i Inspection) isSettled() bool {
 	return true
 }
 
-// ListUnpricedPairs omits the pairs that are outside their trading hours.
+// ListUnpricedPairs returns the pairs without an estimate, except those outside their trading hours.
 func (i Inspection) ListUnpricedPairs() (pairs []string) {
 	for _, status := range i.Pairs {
-		if status.Outcome != OutcomePriced && status.Outcome != OutcomeClosed {
+		if !status.HasEstimate() && status.Outcome != OutcomeClosed {
 			pairs = append(pairs, status.Pair)
 		}
 	}
 	return pairs
 }
 
-// ListFragilePairs returns the priced pairs that the outage of one vendor would leave without a price.
+// ListFragilePairs returns the pairs that the outage of one vendor would leave without an estimate.
 func (i Inspection) ListFragilePairs() (pairs []string) {
 	for _, status := range i.Pairs {
-		if status.Outcome == OutcomePriced && status.SurvivedFailures == 0 {
+		if status.HasEstimate() && status.SurvivedFailures == 0 {
 			pairs = append(pairs, status.Pair)
 		}
 	}

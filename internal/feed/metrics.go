@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed/liveness"
 	"github.com/pico-markets/oracle/internal/feed/stream"
 )
@@ -19,11 +20,11 @@ var pollResults = []string{"success", "timeout", "network", "http_status", "rate
 
 // metrics are totals per source: a label per pair would disclose a part of the sealed report.
 type metrics struct {
-	polls                       *prometheus.CounterVec
-	pollDuration                *prometheus.HistogramVec
-	droppedQuotes               *prometheus.CounterVec
-	abstainedPairs, closedPairs prometheus.Gauge
-	reloadFailed                prometheus.Gauge
+	polls                        *prometheus.CounterVec
+	pollDuration                 *prometheus.HistogramVec
+	droppedQuotes                *prometheus.CounterVec
+	abstainedPairs, closedPairs  prometheus.Gauge
+	uncertainPairs, reloadFailed prometheus.Gauge
 	// quoteGauges is indexed by source, and then by state.
 	quoteGauges [][liveness.StateCount]prometheus.Gauge
 }
@@ -46,14 +47,16 @@ func newMetrics(registry prometheus.Registerer, sources []*source, countFragileP
 			Name: "oracle_feed_dropped_quotes_total", Help: "Invalid quotes of the polled symbols in use, by reason.",
 		}, []string{"source", "reason"}),
 		abstainedPairs: newGauge("oracle_feed_abstained_pairs",
-			"Pairs without a price in the last sample, except those outside their trading hours."),
+			"Pairs without an estimate in the last sample, except those outside their trading hours."),
+		uncertainPairs: newGauge("oracle_feed_uncertain_pairs",
+			"Pairs of the last sample with a bound over 50 bps from their estimate, or evidence over 4 minutes old."),
 		closedPairs:  newGauge("oracle_feed_closed_pairs", "Pairs outside their trading hours in the last sample."),
 		reloadFailed: newGauge("oracle_feed_policy_reload_failed", "1 if the last reload of the policy file failed, and otherwise 0."),
 		quoteGauges:  make([][liveness.StateCount]prometheus.Gauge, len(sources)),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "oracle_feed_fragile_pairs",
-		Help: "Priced pairs of the last sample that the outage of one vendor would leave without a price.",
+		Help: "Pairs of the last sample that the outage of one vendor would leave without an estimate.",
 	}, countFragilePairs)
 	quotes := factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "oracle_feed_quotes", Help: "Quotes of a source in the last sample, by state.",
@@ -109,7 +112,7 @@ func (m *metrics) recordPoll(sourceName string, duration time.Duration, failure 
 
 // sampleTotals accumulates the gauges of one sample.
 type sampleTotals struct {
-	abstainedCount, closedCount int
+	abstainedCount, closedCount, uncertainCount int
 	// quoteCounts is indexed like metrics.quoteGauges.
 	quoteCounts [][liveness.StateCount]int
 }
@@ -118,21 +121,23 @@ func newSampleTotals(sourceCount int) *sampleTotals {
 	return &sampleTotals{quoteCounts: make([][liveness.StateCount]int, sourceCount)}
 }
 
-func (t *sampleTotals) addPair(planned *pairPlan, outcome Outcome, votes []liveness.Vote) {
-	switch outcome {
-	case OutcomePriced:
-	case OutcomeClosed:
+func (t *sampleTotals) addPair(planned *pairPlan, report pairReport, terms []liveness.Term) {
+	switch {
+	case report.outcome == OutcomeClosed:
 		t.closedCount++
-	default:
+	case report.estimate == chain.NoPrice:
 		t.abstainedCount++
+	case report.outcome != OutcomePriced:
+		t.uncertainCount++
 	}
-	for index := range votes {
-		t.quoteCounts[planned.inputs[index].sourceIndex][votes[index].State]++
+	for index := range terms {
+		t.quoteCounts[planned.inputs[index].sourceIndex][terms[index].State]++
 	}
 }
 
 func (m *metrics) recordSample(totals *sampleTotals) {
 	m.abstainedPairs.Set(float64(totals.abstainedCount))
+	m.uncertainPairs.Set(float64(totals.uncertainCount))
 	m.closedPairs.Set(float64(totals.closedCount))
 	for sourceIndex := range totals.quoteCounts {
 		for state := StateLive; state < liveness.StateCount; state++ {

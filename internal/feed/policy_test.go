@@ -35,7 +35,7 @@ func TestReloadAppliesAValidPolicyAndKeepsTheOldOneOtherwise(t *testing.T) {
 			reload("\ufeffversion = 1\r\n[sources.b.symbols]\r\n"+
 				"'btc/usd' = { symbol = 'XBT-USD', market = 'BTC-USD' }\r\n[sources.unused]"))
 		// The new symbol is live without another poll.
-		requirePrice(t, 100.1, f.Sample([]string{"BTC-USD"})[0])
+		requirePrice(t, 100.1, SampleFirmPrices(f, []string{"BTC-USD"})[0])
 		require.Contains(t, f.Inspect().Warnings[0], `sources."unused" matches no source`)
 		for text, expected := range map[string]string{
 			"":                            "version is 0",

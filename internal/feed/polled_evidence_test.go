@@ -136,7 +136,7 @@ func TestSampleThatComesEarlyHasAPrice(t *testing.T) {
 			requireRounds(t, f, "BTC-USD", 100, 100)
 			f.ExpectSample(time.Now().Add(period))
 			time.Sleep(period - lead)
-			requirePrice(t, 100, f.Sample([]string{"BTC-USD"})[0])
+			requirePrice(t, 100, SampleFirmPrices(f, []string{"BTC-USD"})[0])
 		})
 	}
 }

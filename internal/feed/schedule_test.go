@@ -39,7 +39,7 @@ func TestSourcesAreLiveSoonAfterTheStart(t *testing.T) {
 		synctest.Wait()
 		f.WaitUntilRefreshed()
 		require.Less(t, time.Since(startedAt), 150*time.Millisecond)
-		requirePrice(t, 100, f.Sample([]string{"BTC-USD"})[0])
+		requirePrice(t, 100, SampleFirmPrices(f, []string{"BTC-USD"})[0])
 	})
 }
 
@@ -57,7 +57,7 @@ func TestUnannouncedAndMovedSamplesArePriced(t *testing.T) {
 			}
 			time.Sleep(interval)
 			if step > 1 {
-				requirePrice(t, 100, f.Sample([]string{"BTC-USD"})[0])
+				requirePrice(t, 100, SampleFirmPrices(f, []string{"BTC-USD"})[0])
 			}
 		}
 	})
@@ -76,9 +76,9 @@ func TestSampleAfterTheNextAnnouncementIsPriced(t *testing.T) {
 			nextSample := time.Now().Add(period - time.Millisecond)
 			f.ExpectSample(nextSample)
 			time.Sleep(period * time.Duration(step) / 13)
-			requirePrice(t, 100, f.Sample([]string{"BTC-USD"})[0])
+			requirePrice(t, 100, SampleFirmPrices(f, []string{"BTC-USD"})[0])
 			time.Sleep(time.Until(nextSample))
-			requirePrice(t, 50, f.Sample([]string{"BTC-USD"})[0])
+			requirePrice(t, 50, SampleFirmPrices(f, []string{"BTC-USD"})[0])
 		}
 	})
 }
@@ -200,6 +200,6 @@ func TestSampleAfterAProcessPauseHasCurrentPrices(t *testing.T) {
 		defer resumePollers()()
 		f.WaitUntilRefreshed()
 		require.LessOrEqual(t, time.Since(resumedAt), maxRefreshWait)
-		requirePrice(t, 50, f.Sample([]string{"BTC-USD"})[0])
+		requirePrice(t, 50, SampleFirmPrices(f, []string{"BTC-USD"})[0])
 	})
 }

@@ -133,7 +133,7 @@ func (s *scriptedTest) sampleUntil(elapsed time.Duration) (price chain.Price) {
 				}
 			}
 		}
-		price = s.feed.Sample(s.pairs)[0]
+		price = SampleFirmPrices(s.feed, s.pairs)[0]
 		s.feed.RecordPublication(time.Now())
 	}
 	return price

@@ -67,7 +67,7 @@ func (s *silenceTest) deliverChanges(table *quoteTable) {
 }
 
 func (s *silenceTest) countPrices() int {
-	return len(slices.DeleteFunc(s.feed.Sample(s.pairs), func(price chain.Price) bool { return price == chain.NoPrice }))
+	return len(slices.DeleteFunc(SampleFirmPrices(s.feed, s.pairs), func(price chain.Price) bool { return price == chain.NoPrice }))
 }
 
 // A lost packet delays the quotes and the pongs of a connection together. Here 2% of the steps stall for up to 1.6 s.

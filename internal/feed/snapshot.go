@@ -15,15 +15,15 @@ type snapshot struct {
 	readings   []liveness.Reading
 	sources    []SourceStatus
 	agreements []liveness.Agreement
-	// decidePairs sets dissent, and replaces impliedAts, which has the liveness.Rate.ImpliedAt of each conversion.
-	dissent    liveness.Dissent
-	impliedAts []liveness.Instant
+	// fusePairs sets vendorErrors, and replaces impliedAts, which has the liveness.Rate.ImpliedAt of each conversion.
+	vendorErrors liveness.VendorErrors
+	impliedAts   []liveness.Instant
 }
 
 // clone returns a copy that the next sample does not overwrite.
 func (s *snapshot) clone() *snapshot {
 	return &snapshot{
-		s.plan, s.takenAt, slices.Clone(s.readings), slices.Clone(s.sources), slices.Clone(s.agreements), s.dissent, s.impliedAts,
+		s.plan, s.takenAt, slices.Clone(s.readings), slices.Clone(s.sources), slices.Clone(s.agreements), s.vendorErrors, s.impliedAts,
 	}
 }
 
@@ -31,7 +31,7 @@ func (s *snapshot) clone() *snapshot {
 func (f *Feed) takeSnapshot(taken *snapshot, now time.Time, isSample bool) {
 	taken.plan = f.plan
 	taken.takenAt = now
-	taken.dissent = liveness.Dissent{}
+	taken.vendorErrors = liveness.VendorErrors{}
 	taken.impliedAts = make([]liveness.Instant, len(f.plan.conversions))
 	taken.readings = slices.Grow(taken.readings[:0], f.plan.inputCount)[:f.plan.inputCount]
 

@@ -49,7 +49,7 @@ func TestQuoteIsNotLiveBeforeItsFirstChange(t *testing.T) {
 		})
 		for range 20 {
 			time.Sleep(period / 10)
-			prices := f.Sample([]string{"BTC-USD", "USDT-USD"})
+			prices := SampleFirmPrices(f, []string{"BTC-USD", "USDT-USD"})
 			requirePrice(t, 0, prices[0])
 			requirePrice(t, 0, prices[1])
 		}

@@ -98,7 +98,7 @@ func TestFailedStreamIsShownAndOutvoted(t *testing.T) {
 			require.Zero(t, inspection.Pairs[0].SurvivedFailures)
 			require.NoError(t, testutil.GatherAndCompare(registry, strings.NewReader(fmt.Sprintf(
 				"# HELP %s %s\n# TYPE %[1]s gauge\n%[1]s %[3]d\n", "oracle_feed_fragile_pairs",
-				"Priced pairs of the last sample that the outage of one vendor would leave without a price.", pricedCount)),
+				"Pairs of the last sample that the outage of one vendor would leave without an estimate.", pricedCount)),
 				"oracle_feed_fragile_pairs"))
 		})
 	}
@@ -110,7 +110,7 @@ func TestRelistedPairIsSubscribedAgain(t *testing.T) {
 		test.feed.SetPairs(test.pairs[1:])
 		feed.SampleNextRound(test.feed, test.pairs[1:]...)
 		test.feed.SetPairs(test.pairs)
-		require.Equal(t, chain.NoPrice, test.feed.Sample(test.pairs)[0])
+		require.Equal(t, chain.NoPrice, feed.SampleFirmPrices(test.feed, test.pairs)[0])
 		test.measureRounds(1)
 		test.requirePricedRounds(t, 1, 3)
 	})

@@ -71,7 +71,7 @@ type Config struct {
 	Activity float64 `toml:"activity"`
 	// MaxQuietMs, if not 0, is the longest time for which a book of ModelBook keeps its sizes.
 	MaxQuietMs int `toml:"max_quiet_ms,omitempty"`
-	// WidenThinPairs makes FeedConfig raise max_spread_bps for the pairs of ModelBook that lack three narrow books.
+	// WidenThinPairs has no effect. The market files of earlier devnets have it.
 	WidenThinPairs bool `toml:"widen_thin_pairs,omitempty"`
 	// Probe makes the price of one pair encode the time, for Market.FindProbeTime.
 	Probe bool `toml:"probe,omitempty"`

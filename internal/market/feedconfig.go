@@ -65,9 +65,6 @@ func (m *Market) FeedConfig(marketURL string, validatorIndex int) feed.Config {
 			config.PeggedPairs = append(config.PeggedPairs, pair)
 		}
 	}
-	if m.config.WidenThinPairs {
-		config.Pairs = m.listThinPairPolicies(m.ValidatorVendors(validatorIndex))
-	}
 	if len(config.Sources) == 1 {
 		config.MinSources = 1
 	}

@@ -97,7 +97,7 @@ func TestFeedReadsRecordingsThroughTheAdapters(t *testing.T) {
 		for second := 9.0; second < 20; second += 4 {
 			sampled.ExpectSample(time.Now().Add(4 * time.Second))
 			time.Sleep(4 * time.Second)
-			for index, price := range sampled.Sample(m.Pairs()) {
+			for index, price := range sampled.Sample(m.Pairs()).Prices {
 				require.Equal(t, 10_000+second, m.TruePrices(time.Now())[index].Float64())
 				require.InDelta(t, 10_000+second, price.Float64(), 0.99, m.Pairs()[index])
 			}

@@ -29,7 +29,7 @@ type logState struct {
 func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error) {
 	config := replica.Config{
 		Genesis: h.Genesis, Signer: h.Key, Verifier: chain.StandardVerifier{}, Random: rand.Reader, History: d.store,
-		Sample: func(pairs []string) chain.Report { return chain.NewExactReport(d.feed.Sample(pairs)) },
+		Sample: d.feed.Sample,
 	}
 	for index, encoded := range recovery.Records {
 		record := new(wire.Record)

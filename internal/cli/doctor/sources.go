@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
@@ -108,7 +107,7 @@ func (v SourceView) SummarizeRedundancy() string {
 	for _, status := range v.Pairs {
 		if status.Outcome == feed.OutcomeClosed {
 			closedCount++
-		} else if status.Price != chain.NoPrice {
+		} else if status.HasEstimate() {
 			pairsBySurvival[status.SurvivedFailures] = append(pairsBySurvival[status.SurvivedFailures], status.Pair)
 		}
 	}
@@ -150,7 +149,7 @@ func gradeSources(view SourceView) Finding {
 	}
 
 	severity := SeverityWarning
-	hasPrice := slices.ContainsFunc(view.Pairs, func(status feed.PairStatus) bool { return status.Price != chain.NoPrice })
+	hasPrice := slices.ContainsFunc(view.Pairs, func(status feed.PairStatus) bool { return status.HasEstimate() })
 	if !hasPrice && len(view.ListUnpricedPairs()) > 0 {
 		severity = SeverityFailure
 	}

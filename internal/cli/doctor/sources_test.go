@@ -51,7 +51,7 @@ func TestSourcesAreShownAsTheRunningValidatorSeesThem(t *testing.T) {
 func TestSourcesAreNotOKWhileAPairSurvivesNoFailure(t *testing.T) {
 	view := SourceView{Inspection: feed.Inspection{
 		Sources: []feed.SourceStatus{{Name: "a", State: feed.StateLive}, {Name: "b", State: feed.StateLive}},
-		Pairs:   []feed.PairStatus{{Pair: "BTC-USD", Price: chain.MinPrice, Outcome: feed.OutcomePriced, SurvivedFailures: 1}},
+		Pairs:   []feed.PairStatus{{Pair: "BTC-USD", Estimate: chain.MinPrice, Outcome: feed.OutcomePriced, SurvivedFailures: 1}},
 	}}
 	require.Equal(t, SeverityOK, gradeSources(view).Severity)
 

@@ -3,9 +3,11 @@ package liveness
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 	"time"
 )
+
+// CodecVersion is the version of the format that an encoder writes.
+const CodecVersion = 4
 
 // Codec encodes or decodes histories. One function lists the fields of a type for both directions, so the two cannot differ.
 // An instant is stored as its age in milliseconds, rounded up, because the monotonic clock does not outlive the process.
@@ -18,15 +20,15 @@ type Codec struct {
 	ExactSavedAt Instant
 	// IsDecoder selects the direction. A decoder sets IsInvalid if Data is too short or has a value out of range.
 	IsDecoder, IsInvalid bool
-	// IsVersion1 and IsVersion2 make a decoder migrate that format.
-	IsVersion1, IsVersion2 bool
+	// Version is that of the format. An encoder requires CodecVersion, and a decoder migrates earlier ones.
+	Version int
 	// IsFinal means that the process observes nothing after the encoding.
 	IsFinal bool
 }
 
 // CodeHead codes IsFinal, and precedes everything else.
 func (c *Codec) CodeHead() {
-	if !c.IsVersion1 {
+	if c.Version > 1 {
 		c.codeFlags(&c.IsFinal)
 	}
 }
@@ -94,6 +96,15 @@ func (c *Codec) codeFloats(values ...*float64) {
 	}
 }
 
+func (c *Codec) codeShortFloats(values ...*float32) {
+	for _, value := range values {
+		word := math.Float32bits(*value)
+		if c.codeWord(&word); c.IsDecoder {
+			*value = math.Float32frombits(word)
+		}
+	}
+}
+
 func (c *Codec) codeFlags(flags ...*bool) {
 	bitmap := 0
 	for index, flag := range flags {
@@ -147,7 +158,7 @@ func (c *Codec) CodeSource(s *Source) {
 		c.codeInstants(&s.measuredAt[scale])
 	}
 	c.codeDurations(&s.timeout)
-	if c.IsVersion1 {
+	if c.Version == 1 {
 		c.decodeVersion1Flags(s)
 	} else {
 		c.codeFlags(&s.keepsTimestamps, &s.change.isInGap)
@@ -177,7 +188,7 @@ func (c *Codec) CodeQuote(q *Quote) {
 	if c.IsDecoder {
 		q.moves = &moveHistory{}
 	}
-	if c.IsVersion1 {
+	if c.Version == 1 {
 		c.decodeVersion1Quote(q)
 		return
 	}
@@ -195,34 +206,41 @@ func (c *Codec) CodeQuote(q *Quote) {
 		c.codeInstants(&departed.at)
 	})
 
-	c.codeInstants(&q.moves.movedAt, &q.moves.crashedAt, &q.moves.crashOrigin.at, &q.moves.gapEnd)
-	c.codeFloats(&q.moves.crashOrigin.midpoint, &q.moves.crashOrigin.halfSpread, &q.moves.lastStep)
-	for index := range q.moves.reversals {
+	if c.Version < CodecVersion {
+		c.decodeVersion3Moves(q)
+		return
+	}
+	c.codeInstants(&q.moves.startedAt, &q.moves.movedAt, &q.moves.gapEnd, &q.resumedAt)
+	c.codeFloats(&q.moveMidpoint, &q.moves.firstMidpoint)
+	c.codeReversals(q.moves)
+	c.codeJumps(q.moves)
+	codeSlice(c, (*[]span)(&q.sides), 0, maxSpanCount, func(current *span) {
+		c.codeInstants(&current.until)
+		c.codeShortFloats(&current.minBid, &current.maxBid, &current.minAsk, &current.maxAsk)
+	})
+}
+
+func (c *Codec) codeReversals(h *moveHistory) {
+	c.codeFloats(&h.lastStep)
+	for index := range h.reversals {
 		// Most quotes have no reversal, which then takes one byte.
-		reversal := &q.moves.reversals[index]
+		reversal := &h.reversals[index]
 		if c.codeInstants(&reversal.at); reversal.at != 0 {
 			c.codeFloats(&reversal.midpoint, &reversal.halfSpread)
 		}
 	}
-	for index := range q.moves.evicted {
-		c.codeInstants(&q.moves.evicted[index].start)
-		c.codeFloats(&q.moves.evicted[index].highestBid, &q.moves.evicted[index].lowestAsk)
-	}
-	codeSlice(c, &q.moves.jumps, 0, maxJumpCount, func(current *jump) {
+}
+
+func (c *Codec) codeJumps(h *moveHistory) {
+	codeSlice(c, &h.jumps, 0, maxJumpCount, func(current *jump) {
 		c.codeInstants(&current.at)
 		c.codeFloats(&current.logRatio)
 	})
-	c.codeMoves(q)
-	if !c.IsVersion2 {
-		c.codeFloats(&q.moveMidpoint)
-		c.codeInstants(&q.resumedAt)
-		c.codePath(&q.moves.midpointMoves)
-	}
 }
 
 // CodeSkippedMoves encodes s, or decodes into a zero value.
 func (c *Codec) CodeSkippedMoves(s *SkippedMoves) {
-	if !c.IsVersion1 && !c.IsVersion2 {
+	if c.Version > 2 {
 		c.codeInstants(&s.LastAt, &s.LastInlierAt, &s.OrderedAt)
 	}
 }
@@ -251,7 +269,7 @@ func (c *Codec) codeEvidence(e *evidence) {
 	c.CodeCount(&e.passiveUpdateCount, math.MaxInt32)
 	c.CodeCount(&e.repetitionCount, math.MaxInt32)
 	c.codeFingerprints(e)
-	if !c.IsVersion2 {
+	if c.Version > 2 {
 		c.codeInstants(&e.provenAt)
 		c.codeBookFlags(&e.book)
 	}
@@ -272,7 +290,7 @@ func (c *Codec) codeFingerprints(e *evidence) {
 	c.CodeCount(&e.fingerprintIndex, fingerprintCount-1)
 	for index := range e.fingerprints {
 		c.codeWord(&e.fingerprints[index])
-		if c.IsVersion1 {
+		if c.Version == 1 {
 			e.fingerprintValidAts[index] = e.validAt
 		} else {
 			c.codeInstants(&e.fingerprintValidAts[index])
@@ -282,9 +300,7 @@ func (c *Codec) codeFingerprints(e *evidence) {
 
 func (c *Codec) codeRegularity(q *Quote) {
 	for scale := range q.regularity {
-		share := math.Float32bits(q.regularity[scale].activeShare)
-		c.codeWord(&share)
-		q.regularity[scale].activeShare = math.Float32frombits(share)
+		c.codeShortFloats(&q.regularity[scale].activeShare)
 		c.CodeCount(&q.regularity[scale].windowCount, regularityWindowCount)
 	}
 }
@@ -297,31 +313,12 @@ func (c *Codec) codeSilences(h *silenceHistory) {
 	}
 }
 
-func (c *Codec) codeMoves(q *Quote) {
-	c.codePath(&q.moves.moves)
-	if c.IsVersion1 || c.IsVersion2 {
-		q.moves.midpointMoves = slices.Clone(q.moves.moves)
-		q.moveMidpoint = q.moves.moves[len(q.moves.moves)-1].midpoint
-	}
-}
-
-func (c *Codec) codePath(path *[]move) {
-	codeSlice(c, path, 1, maxMoveCount, func(current *move) {
-		c.codeInstants(&current.at)
-		c.codeFloats(&current.midpoint)
-		if !c.IsVersion1 {
-			c.codeFloats(&current.halfSpread)
-		}
-	})
-}
-
 // CodeAgreement encodes a, or decodes into a zero value.
 func (c *Codec) CodeAgreement(a *Agreement) {
-	c.codeFloats(&a.value, &a.margin)
-	c.codeInstants(&a.at)
-	if c.IsVersion1 {
-		a.maxError = a.margin
-	} else {
-		c.codeFloats(&a.maxError)
+	if c.Version < CodecVersion {
+		c.decodeVersion3Agreement(a)
+		return
 	}
+	c.codeFloats(&a.bounds[0], &a.bounds[1])
+	c.codeInstants(&a.confirmedAt)
 }

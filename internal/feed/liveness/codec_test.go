@@ -25,7 +25,7 @@ func fillFields(value reflect.Value, counter *int64) {
 		fillFields(value.Elem(), counter)
 	case kind == reflect.Slice || kind == reflect.Array:
 		if kind == reflect.Slice {
-			length := map[string]int{"move": maxMoveCount, "jump": maxJumpCount, "departure": maxDepartureCount}[value.Type().Elem().Name()]
+			length := map[string]int{"span": maxSpanCount, "jump": maxJumpCount, "departure": maxDepartureCount}[value.Type().Elem().Name()]
 			value.Set(reflect.MakeSlice(value.Type(), length, length))
 		}
 		for index := range value.Len() {
@@ -53,11 +53,10 @@ func TestCodecRestoresEveryField(t *testing.T) {
 	}
 	var saved, restored histories
 	fillFields(reflect.ValueOf(&saved).Elem(), new(int64))
-	saved.quote.moveMidpoint = saved.quote.moves.moves[maxMoveCount-1].midpoint
 
-	encoder := &Codec{SavedAt: Instant(time.Hour)}
+	encoder := &Codec{Version: CodecVersion, SavedAt: Instant(time.Hour)}
 	codeHistories(encoder, &saved)
-	decoder := &Codec{Data: encoder.Data, SavedAt: encoder.SavedAt, ExactSavedAt: encoder.SavedAt, IsDecoder: true}
+	decoder := &Codec{Data: encoder.Data, SavedAt: encoder.SavedAt, ExactSavedAt: encoder.SavedAt, IsDecoder: true, Version: CodecVersion}
 	codeHistories(decoder, &restored)
 	require.False(t, decoder.IsInvalid)
 	require.Empty(t, decoder.Data)

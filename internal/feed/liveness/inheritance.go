@@ -9,20 +9,18 @@ func (q *Quote) MarkInherited() {
 	q.timestamp = time.Time{}
 }
 
-// replaceEvidence takes the first observation after MarkInherited. It keeps the path of the midpoint, with its jumps,
+// replaceEvidence takes the first observation after MarkInherited. It keeps the past prices, the jumps
 // and the fingerprints, so that a return to an earlier book is no change.
 func (q *Quote) replaceEvidence(observation *Observation) {
 	inherited := *q
 	*q = Quote{}
 	q.initialize(observation)
-	q.book, q.moves, q.moveMidpoint = inherited.book, inherited.moves, inherited.moveMidpoint
+	q.book, q.moves, q.sides, q.moveMidpoint = inherited.book, inherited.moves, inherited.sides, inherited.moveMidpoint
 	q.fingerprints, q.fingerprintIndex = inherited.fingerprints, inherited.fingerprintIndex
 	if !q.hasFingerprint(&observation.Book) {
 		q.addFingerprint(&observation.Book)
 	}
 	if !isWithin(observation.getMidpoint(), q.moveMidpoint, moveRatio) {
 		q.recordMove(observation)
-	} else {
-		q.recordSides(observation)
 	}
 }

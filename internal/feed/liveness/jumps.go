@@ -14,6 +14,8 @@ const (
 	minDisputeTime = time.Minute
 	// outlierRatio is the distance from which a jump of one vendor is taken for an outlier rather than for a crash.
 	outlierRatio = 3
+	// maxReturnRatio is the distance from its start within which an outlier has ended.
+	maxReturnRatio = 1.02
 	// maxJumpCount bounds moveHistory.jumps.
 	maxJumpCount = 8
 )
@@ -29,7 +31,7 @@ type jump struct {
 // An outlier that ends within minDisputeTime leaves no jump, or its end would explain any later distance to another vendor.
 func appendJump(jumps []jump, added jump) []jump {
 	if lastIndex := len(jumps) - 1; lastIndex >= 0 && added.at.Sub(jumps[lastIndex].at) <= minDisputeTime &&
-		math.Abs(jumps[lastIndex].logRatio+added.logRatio) <= math.Log(crashRatio) {
+		math.Abs(jumps[lastIndex].logRatio+added.logRatio) <= math.Log(maxReturnRatio) {
 		return jumps[:lastIndex]
 	}
 	jumps = append(slices.Clip(jumps), added)
@@ -51,39 +53,38 @@ func appendJump(jumps []jump, added jump) []jump {
 }
 
 // sumJumpsSince returns the logarithm of the factor by which the jumps from start on have changed Value.
-func (v *Vote) sumJumpsSince(start Instant) (logSum float64) {
-	for _, current := range v.moves.jumps {
+func (t *Term) sumJumpsSince(start Instant) (logSum float64) {
+	for _, current := range t.moves.jumps {
 		if current.at >= start {
 			logSum += current.logRatio
 		}
 	}
-	if v.IsInverted {
+	if t.IsInverted {
 		return -logSum
 	}
 	return logSum
 }
 
-// isDisputedBy reports whether other has recently been active at a price from which v has jumped. That is a change of unit,
+// isDisputedBy reports whether other has recently been active at a price from which t has jumped. That is a change of unit,
 // or a crash that cannot be told from one. A later outage of other does not end the dispute of a unit.
-func (v *Vote) isDisputedBy(other *Vote) bool {
-	if other.Value == 0 || isWithin(v.Value, other.Value, jumpRatio) {
+func (t *Term) isDisputedBy(other *Term) bool {
+	if other.Value == 0 || isWithin(t.Value, other.Value, jumpRatio) || math.Abs(t.Value/other.Value-1) <= other.halfSpread {
 		return false
 	}
 	isActive := other.Reading.State == StateLive || other.Reading.State == StateOverdue ||
 		other.Reading.State == StateFrozen && other.ObservedAt.Sub(other.ChangedAfter) < maxOverdueTime ||
-		other.Reading.State == StateWideSpread && !other.acceptsPrice(v.Value) &&
-			other.ObservedAt.Sub(other.ChangedAfter) < defaultMaxLiveSilence ||
+		other.Reading.State == StateWideSpread && other.ObservedAt.Sub(other.ChangedAfter) < defaultMaxLiveSilence ||
 		other.Reading.State == StateQuiet && other.ObservedAt.Sub(other.moves.movedAt) < defaultMaxLiveSilence
-	distance := math.Log(v.Value / other.Value)
-	return slices.ContainsFunc(v.moves.jumps, func(first jump) bool {
-		hasStayed := other.ChangedAfter.Sub(first.at) > minDisputeTime && !isWithin(v.Value, other.Value, minUnitRatio)
-		ownJumps, otherJumps := v.sumJumpsSince(first.at), other.sumJumpsSince(first.at)
+	distance := math.Log(t.Value / other.Value)
+	return slices.ContainsFunc(t.moves.jumps, func(first jump) bool {
+		hasStayed := other.ChangedAfter.Sub(first.at) > minDisputeTime && !isWithin(t.Value, other.Value, minUnitRatio)
+		ownJumps, otherJumps := t.sumJumpsSince(first.at), other.sumJumpsSince(first.at)
 		explainsDistance := math.Abs(distance-ownJumps+otherJumps) < math.Abs(distance)/2
 		return (isActive || hasStayed) && explainsDistance && math.Abs(ownJumps) > math.Abs(otherJumps)
 	})
 }
 
-// isOutlierFrom reports whether v has jumped by over outlierRatio from the price of other.
-func (v *Vote) isOutlierFrom(other *Vote) bool {
-	return !isWithin(v.Value, other.Value, outlierRatio) && v.isDisputedBy(other)
+// isOutlierFrom reports whether t has jumped by over outlierRatio from the price of other.
+func (t *Term) isOutlierFrom(other *Term) bool {
+	return !isWithin(t.Value, other.Value, outlierRatio) && t.isDisputedBy(other)
 }

@@ -8,17 +8,19 @@ import (
 )
 
 func TestPathOfVersion1HidesNoMoveOfAWideBook(t *testing.T) {
-	saved := Quote{moves: newMoveHistory(newMove(Instant(time.Second), &Book{Bid: 99.05, Ask: 100.95}))}
-	codec := Codec{SavedAt: Instant(time.Minute), IsVersion1: true}
-	codec.codeMoves(&saved)
+	codec := Codec{SavedAt: Instant(time.Minute), Version: 1}
+	codeSlice(&codec, &[]move{{at: Instant(time.Second), midpoint: 100}, {at: Instant(time.Minute)}}, 1, maxPathLength, func(saved *move) {
+		codec.codeInstants(&saved.at)
+		codec.codeFloats(&saved.midpoint)
+	})
 	codec.IsDecoder = true
 	restored := Quote{moves: &moveHistory{}}
-	codec.codeMoves(&restored)
+	restored.restoreSides(codec.decodePath(0.0095))
 
 	for _, midpoint := range []float64{99.1, 100, 100.9} {
-		reading := Reading{Midpoint: midpoint, halfSpread: 0.0095, ObservedAt: Instant(2 * time.Minute), moves: restored.moves}
-		hasRisen, hasFallen := reading.findMoveSince(codec.SavedAt)
-		require.Equal(t, midpoint > 100, hasRisen)
-		require.Equal(t, midpoint < 100, hasFallen)
+		term := Term{Reading: &Reading{Midpoint: midpoint, halfSpread: 0.0095, moves: restored.moves, sides: restored.sides}}
+		moves := term.measureMoves(Instant(30*time.Second), false)
+		require.Equal(t, midpoint < 100, moves[0] > moveRatio)
+		require.Equal(t, midpoint > 100, moves[1] > moveRatio)
 	}
 }

@@ -8,31 +8,24 @@ type SkippedMoves struct {
 	OrderedAt Instant
 }
 
-func (v *Vote) precedesSkippedMove(movedAt Instant) bool {
-	return !v.isCurrent && max(0, v.getProvenAt()) < movedAt
+func (t *Term) precedesSkippedMove(movedAt Instant) bool {
+	return !t.isCurrent && max(0, t.datedAt) < movedAt
 }
 
-// findSkippedMove returns the time of the last skipped move of v that may be real, or zero.
-// Only if the stored book confirms price can a later order refute such a move, or the other outliers of its vendor explain it.
+// findUnrefutedSkippedMove returns the time of the last skipped move of t that may be real, or zero if t has had a later order.
 // A return to an earlier book discards that order.
-func (d Dissent) findSkippedMove(v *Vote, price, tolerance float64) Instant {
-	switch {
-	case v.State != StateLive || !v.isNarrow(tolerance) || !isWithin(v.Value, price, moveRatio):
-	case !v.isRepeated && !v.isOrderDiscarded && v.newOrderSeenAt >= v.SkippedMoves.LastAt &&
-		v.SkippedMoves.OrderedAt > v.SkippedMoves.LastAt:
+func (f *Fusion) findUnrefutedSkippedMove(t *Term) Instant {
+	switch skipped := &t.SkippedMoves; {
+	case t.State != StateLive:
+	case !t.isRepeated && !t.isOrderDiscarded && t.newOrderSeenAt >= skipped.LastAt && skipped.OrderedAt > skipped.LastAt:
 		return 0
-	case v.Vendors&^d.skippedOutlierVendors == 0:
-		return v.SkippedMoves.LastInlierAt
+	case t.Vendors&^f.VendorErrors[errorSkippedOutlier] == 0:
+		return skipped.LastInlierAt
 	}
-	return v.SkippedMoves.LastAt
+	return t.SkippedMoves.LastAt
 }
 
-// hasOutvotedSkippedOutlier reports whether a skipped outlier follows the stored book of v, and two other vendors still quote price.
-func (v *Vote) hasOutvotedSkippedOutlier(votes []Vote, price float64) bool {
-	if v.SkippedMoves.LastAt <= max(v.ObservedAt, v.SkippedMoves.LastInlierAt) {
-		return false
-	}
-	return v.countOtherVendors(votes, func(other *Vote) bool {
-		return other.State == StateLive && other.acceptsPrice(price) && !other.precedesSkippedMove(v.SkippedMoves.LastAt)
-	}) >= 2
+// hasSkippedOutlier reports whether a skipped outlier follows the stored book of t.
+func (t *Term) hasSkippedOutlier() bool {
+	return t.SkippedMoves.LastAt > max(t.ObservedAt, t.SkippedMoves.LastInlierAt)
 }

@@ -47,7 +47,7 @@ func TestStepOfTheLocalClockDatesNoMoveEarlier(t *testing.T) {
 	q.hasEventTimes = true
 	recordPoll(time.Minute+pollInterval, clockStep, 80)
 	require.Equal(t, q.ObservedAt.Add(-maxPollSkew), q.moves.movedAt)
-	require.Equal(t, []move{{testNow, 100, 0}, {q.ObservedAt, 80, 0}}, q.moves.moves)
+	require.Equal(t, sideHistory{newSpan(100, 100, q.ObservedAt)}, q.sides)
 }
 
 // The update has waited 11 s in a backlog, during which the local clock has stepped.

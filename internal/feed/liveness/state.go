@@ -12,15 +12,15 @@ type State uint8
 const (
 	// StateNone is the absence of a reason to drop or exclude a quote.
 	StateNone State = iota
-	// StateLive votes, and shows that the pair's market is active.
+	// StateLive is evidence, and shows that the pair's market is active.
 	StateLive
-	// StateQuiet votes. Its source is live, but it has not changed since it was first seen, or for a long time.
+	// StateQuiet has a live source, but no new order since it was first seen, or for a long time.
 	StateQuiet
-	// StateOverdue has been constant for much longer than usual, or its stream lags. It can only confirm an undisputed price.
+	// StateOverdue has been constant for much longer than usual, or its stream lags. It can only confirm the bounds of a live quote.
 	StateOverdue
 	// StateFrozen stopped changing together with many other quotes of its source, or has long been overdue.
 	StateFrozen
-	// StateSuperseded has not changed since another vendor moved away from it.
+	// StateSuperseded is live, and widened by a move of another vendor since its last new order.
 	StateSuperseded
 	// StateUnchanged has not changed within max_unchanged, or its source has never been seen to change.
 	StateUnchanged
@@ -36,9 +36,9 @@ const (
 	StateUnlisted
 	// StateNoMessage is a subscription that the vendor has neither served nor rejected.
 	StateNoMessage
-	// StateNoConversion means that the member has no price for the convert_via pair.
+	// StateNoConversion means that the member has no bounds for the convert_via pair.
 	StateNoConversion
-	// StateRateMoved means that the convert_via rate has moved since the quote last changed.
+	// StateRateMoved is live, and widened by a move of its convert_via rate since its last new order.
 	StateRateMoved
 
 	// The quote was dropped from the last response or message.
@@ -83,15 +83,19 @@ type Outcome string
 
 // The outcomes.
 const (
+	// OutcomePriced has an estimate with narrow bounds.
 	OutcomePriced Outcome = "priced"
-	// OutcomeClosed is outside the pair's trading hours, and is no fault.
-	OutcomeClosed Outcome = "closed"
-	// OutcomeTooFewVendors has fewer than min_sources agreeing vendors.
-	OutcomeTooFewVendors Outcome = "too_few_vendors"
-	// OutcomeDisagreement has no majority, or only one that another vendor has superseded or disputed.
-	OutcomeDisagreement Outcome = "disagreement"
-	// OutcomeNoLiveQuote has no evidence that any of its quotes is current.
-	OutcomeNoLiveQuote Outcome = "no_live_quote"
-	// OutcomeWideSpread has books that agree, but on too wide a range of prices.
+	// OutcomeWideSpread has an estimate whose bounds are wide because the books are.
 	OutcomeWideSpread Outcome = "wide_spread"
+	// OutcomeDisagreement has an estimate whose bounds are wide because vendors differ, or have not all followed a move.
+	OutcomeDisagreement Outcome = "disagreement"
+	// OutcomeOldEvidence has an estimate with narrow bounds, whose evidence is too old for a firm price.
+	OutcomeOldEvidence Outcome = "old_evidence"
+
+	// OutcomeClosed is an abstention outside the pair's trading hours, and is no fault.
+	OutcomeClosed Outcome = "closed"
+	// OutcomeTooFewVendors is an abstention with evidence from fewer than min_sources vendors.
+	OutcomeTooFewVendors Outcome = "too_few_vendors"
+	// OutcomeNoLiveQuote is an abstention without evidence that any quote is current.
+	OutcomeNoLiveQuote Outcome = "no_live_quote"
 )

@@ -158,7 +158,7 @@ func measureLoad(b *testing.B, config feed.Config) {
 	b.Cleanup(running.Wait)
 	require.Eventually(
 		b,
-		func() bool { return !slices.Contains(sampled.Sample(benchmarkPairs), chain.NoPrice) },
+		func() bool { return !slices.Contains(sampled.Sample(benchmarkPairs).Prices, chain.NoPrice) },
 		20*time.Second,
 		sampleInterval,
 	)
@@ -170,7 +170,7 @@ func measureLoad(b *testing.B, config feed.Config) {
 		sampled.ExpectSample(time.Now().Add(sampleInterval))
 		time.Sleep(sampleInterval)
 		now := time.Now()
-		prices := sampled.Sample(benchmarkPairs)
+		prices := sampled.Sample(benchmarkPairs).Prices
 		durationsMs = append(durationsMs, time.Since(now).Seconds()*1e3)
 		if index := slices.Index(prices, chain.NoPrice); index >= 0 {
 			b.Fatalf("a pair has no price: %+v", sampled.Inspect().Pairs[index])

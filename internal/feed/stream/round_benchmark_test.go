@@ -67,7 +67,7 @@ func measureRounds(b *testing.B, simulator *market.Market, pathPrefix string) {
 		sampled.ExpectSample(time.Now().Add(roundPeriod))
 		time.Sleep(roundPeriod)
 		now := time.Now()
-		if quotedAt, ok := simulator.FindProbeTime(sampled.Sample(simulator.Pairs()), now); ok {
+		if quotedAt, ok := simulator.FindProbeTime(sampled.Sample(simulator.Pairs()).Prices, now); ok {
 			agesMs = append(agesMs, now.Sub(quotedAt).Seconds()*1e3)
 		}
 	}

@@ -1,0 +1,148 @@
+package liveness
+
+// widenTerms extends the bounds of each quote over the moves that it may have missed.
+func (f *Fusion) widenTerms() {
+	for index := range f.Terms {
+		if t := &f.Terms[index]; t.isEvidence() {
+			f.widenTerm(t)
+		}
+	}
+	for index := range f.Terms {
+		if t := &f.Terms[index]; t.possibleBounds != t.bounds {
+			t.bounds = t.bounds.computeHull(f.findUnrefutedBounds(t))
+		}
+	}
+}
+
+// widenTerm sets t.bounds and t.possibleBounds, from the books of the other terms and not from their bounds.
+func (f *Fusion) widenTerm(t *Term) {
+	own := t.bounds
+	for index := range f.Terms {
+		switch other := &f.Terms[index]; {
+		case other.SkippedMoves.LastAt != 0 && t.precedesSkippedMove(f.findUnrefutedSkippedMove(other)):
+			t.bounds = unbounded
+		case other == t || !other.hasBook():
+		default:
+			f.addMovesOf(t, other, own)
+		}
+	}
+	if t.rate != nil {
+		t.bounds = t.bounds.computeHull(f.findUnconfirmedRateMoves(t, own))
+	}
+	t.possibleBounds = t.possibleBounds.computeHull(t.bounds)
+}
+
+// addMovesOf widens t, whose initial bounds are own, at most to the far side of other.
+func (f *Fusion) addMovesOf(t, other *Term, own interval) {
+	isContradicted := other.book.contradictsBook(t.book, f.limits.Tolerance)
+	if len(t.moves.jumps) > 0 && t.isDisputedBy(other) || isContradicted && f.isDoubtful(t, other) {
+		t.bounds = t.bounds.computeHull(other.book)
+		return
+	}
+	since, isCurrent := t.findDateAgainst(other)
+	if isCurrent && !isContradicted || isContradicted && f.isVendorError(t, other, since, isCurrent) {
+		return
+	}
+	moves := t.measureMissedMoves(other, since, isCurrent)
+	if moves == noMove {
+		return
+	}
+	if isContradicted {
+		t.bounds = t.bounds.computeHull(own.multiplyBy(moves).computeIntersection(other.book))
+		return
+	}
+	if other.Value != 0 {
+		// The true price may have moved further than a wide book that has moved away from t.
+		distance := newInterval(other.Value/t.Value, other.Value/t.Value).computeIntersection(moves)
+		moves = moves.computeHull(distance.multiplyBy(distance))
+	}
+	t.possibleBounds = t.possibleBounds.computeHull(own.multiplyBy(moves).computeIntersection(other.book))
+}
+
+// findUnrefutedBounds returns the part of t.possibleBounds that every current quote which agrees with t permits.
+func (f *Fusion) findUnrefutedBounds(t *Term) interval {
+	bounds := t.possibleBounds
+	for index := range f.Terms {
+		if other := &f.Terms[index]; other.isCurrent && !other.book.contradictsBook(t.book, f.limits.Tolerance) {
+			bounds = bounds.computeIntersection(other.possibleBounds)
+		}
+	}
+	return bounds
+}
+
+// findDateAgainst returns the time after which t may have missed a move of other, and whether t still counts as just updated.
+func (t *Term) findDateAgainst(other *Term) (since Instant, isCurrent bool) {
+	since, isCurrent = t.datedAt, t.isCurrent
+	if lag := other.timestampLead - t.timestampLead; t.hasTimestamps && lag > maxAgreedAge {
+		// By the clock of other, t is late. A slow local clock would hide that.
+		since, isCurrent = since.Add(-lag), false
+	}
+	if t.rate != nil && t.rate != other.rate && t.rate.confirmedAt < since {
+		return t.rate.confirmedAt, false
+	}
+	return since, isCurrent
+}
+
+// measureMissedMoves returns the fall and the rise of other after since, less those that a current t has followed.
+func (t *Term) measureMissedMoves(other *Term, since Instant, isCurrent bool) interval {
+	moves := other.measureMoves(since, t.book.measureGap(other.book) > 1)
+	if isCurrent {
+		if followed := t.measureMoves(since, true); followed.isBounded() {
+			moves = interval{moves[0] / followed[0], moves[1] / followed[1]}
+		}
+	}
+	_, inward := other.measureSides(since)
+	for side := range moves {
+		if t.book[side]*other.book[1-side] < inward[1-side] {
+			// The books have been disjoint, and a later cancellation does not undo that.
+			moves[side] *= inward[1-side]
+		}
+	}
+	return moves
+}
+
+// isDoubtful reports whether the date of t proves nothing against other, which contradicts it.
+func (f *Fusion) isDoubtful(t, other *Term) bool {
+	outward, _ := t.measureSides(t.datedAt)
+	mayBeOutlier := max(outward[0], outward[1]) > moveRatio && (!t.isCurrent || t.moves.reversals[0].at > t.datedAt)
+	hasOneVendor := f.limits.MinSources == 1 || t.rate != nil && t.rate != other.rate && t.rate.limits.MinSources == 1
+	isOtherRecent := other.Reading.State == StateLive || other.updatedAt >= t.datedAt
+	return isOtherRecent && (mayBeOutlier || t.mayBeReplicas(other, f.limits.Tolerance)) ||
+		hasOneVendor && other.isLiveOrQuiet() || other.moves.gapEnd > t.datedAt
+}
+
+// mayBeReplicas reports whether t may have been frozen since its recent first observation, at which other already differed.
+// The first response of each frozen replica then looks like a new order.
+func (t *Term) mayBeReplicas(other *Term, tolerance float64) bool {
+	isEquallyActive := t.bookCount == other.bookCount && !t.isRepeated
+	if isEquallyActive || t.bookCount > fingerprintCount || t.ObservedAt.Sub(t.moves.startedAt) > defaultMaxLiveSilence {
+		return false
+	}
+	return t.rate != other.rate || !isWithin(t.getFirstValue(), other.getFirstValue(), 1+tolerance/2)
+}
+
+// findUnconfirmedRateMoves returns the range of t if its moves since the last confirmation of its rate were moves of that rate,
+// as far as the direct books allow.
+func (f *Fusion) findUnconfirmedRateMoves(t *Term, own interval) interval {
+	outward, _ := t.measureSides(max(t.rate.confirmedAt, t.rate.ImpliedAt))
+	bounds := own.multiplyBy(outward)
+	for index := range f.Terms {
+		if other := &f.Terms[index]; other.rate == nil && other.State == StateLive {
+			bounds = bounds.computeIntersection(other.book)
+		}
+	}
+	return bounds
+}
+
+// markWidenedTerms sets the states that explain wide bounds. No rule reads them.
+func (f *Fusion) markWidenedTerms() {
+	for index := range f.Terms {
+		switch t := &f.Terms[index]; {
+		case t.State != StateLive || !t.isEvidence() || t.bounds.getWidth() <= t.book.getWidth()*(1+f.limits.Tolerance):
+		case t.rate != nil && t.rate.findRange(t.datedAt).getWidth() > t.rate.bounds.getWidth()*moveRatio:
+			t.State = StateRateMoved
+		default:
+			t.State = StateSuperseded
+		}
+	}
+}
