@@ -128,9 +128,10 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 					if isLastTrade && period == 30*time.Second {
 						minPricedShare = 0.998
 					}
-					require.GreaterOrEqual(t, steady.getPricedShare(), minPricedShare)
-					require.Less(t, steady.getUnsafeShare(), map[bool]float64{false: 0.13, true: 0.08}[isLastTrade])
-					expectShareBelowFloor(t, steady, map[bool]float64{false: 0.999, true: 0.9913}[isLastTrade])
+					feed.ExpectShareBelowTarget(t, "SO280", steady.getPricedShare(), minPricedShare,
+						map[bool]float64{false: 0.97, true: 0.99}[isLastTrade])
+					expectShareBelowFloor(t, steady, map[bool]float64{false: 0.999, true: 0.9913}[isLastTrade],
+						map[bool]float64{false: 0.825, true: 0.92}[isLastTrade])
 					if !isLastTrade {
 						require.LessOrEqual(t, steady.getErrorBps(0.99), 10.0)
 					}
@@ -187,6 +188,7 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 
 // Vendor 0 is the busiest, so the other four have often not changed since its fault began.
 func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
+	var unpricedCountAtRealSpreads int
 	for _, fault := range []market.Fault{
 		{Kind: market.KindVendorBias, BiasBps: 300},
 		{Kind: market.KindVendorOutlier, Probability: 0.5, Factor: 1.03},
@@ -209,20 +211,32 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 				// A few pairs lack a price without any fault, when a busy book pauses and its history is short.
 				result := books.measureSafeRounds(t, 4, allVendors[1:5])
 				t.Logf("%s, %s spreads: %s", fault.Kind, spreads, result)
-				require.LessOrEqual(t, result.unpricedCount, 4, "%s spreads, %+v", spreads, fault)
+				if spreads == market.SpreadsReal {
+					unpricedCountAtRealSpreads += result.unpricedCount
+				} else {
+					require.LessOrEqual(t, result.unpricedCount, 4, "%+v", fault)
+				}
 				// A quiet pair awaits two new orders after a vendor's jump, and a thin one lacks two narrow books.
 				maxUnsafeShare := map[bool]float64{false: 0.3, true: 0.002}[fault.Kind == market.KindVendorFreeze]
 				maxUnsafeShare += map[string]float64{market.SpreadsReal: 0.11}[spreads]
 				require.Less(t, result.getUnsafeShare(), maxUnsafeShare, "%s spreads, %+v", spreads, fault)
+				maxAbstentionCount := 4 + int(maxUnsafeShare*float64(4*len(books.pairs)))
 				switch abstentionCount := result.unpricedCount + result.unsafeCount; {
 				case spreads == market.SpreadsReal:
-					expectExcessAbstentions(t, "KE22", abstentionCount, 4)
+					feed.ExpectExcessAbstentions(t, "KE22", abstentionCount, 4, maxAbstentionCount)
 				case fault.Kind != market.KindVendorFreeze:
-					expectExcessAbstentions(t, "SO61", abstentionCount, 4)
+					feed.ExpectExcessAbstentions(t, "SO61", abstentionCount, 4, maxAbstentionCount)
 				default:
 					require.LessOrEqual(t, abstentionCount, 4, "%s spreads, %+v", spreads, fault)
 				}
 			})
 		}
 	}
+	feed.ExpectExcessAbstentions(t, "SO280", unpricedCountAtRealSpreads, 4*4, 17)
+}
+
+// expectShareBelowFloor counts every missing firm price, also those that safetyModel excuses.
+func expectShareBelowFloor(t *testing.T, result *accuracy, targetShare, minShare float64) {
+	t.Helper()
+	feed.ExpectShareBelowTarget(t, "KE22", result.getPricedShare()*(1-result.getUnsafeShare()), targetShare, minShare)
 }

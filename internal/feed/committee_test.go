@@ -176,9 +176,8 @@ func requirePricesAcrossARestart(t *testing.T, isFinal bool) {
 		c.unpricedCount = 0
 		abstentionCount := c.countAbstentions(t, 60)
 		t.Logf("%d of 96,000 reports were abstentions in minutes 2 to 4, and %d with unsafe pairs", abstentionCount, c.unpricedCount)
-		require.Less(t, abstentionCount, 96)
-		require.Less(t, c.unpricedCount, 2000)
-		expectExcessAbstentions(t, "KE22", c.unpricedCount, 95)
+		feed.ExpectExcessAbstentions(t, "SO280", abstentionCount, 95, 320)
+		feed.ExpectExcessAbstentions(t, "SO280", c.unpricedCount, 1999, 3300)
 
 		for _, saved := range c.members {
 			feed.SaveState(saved.feed, isFinal)
@@ -195,9 +194,9 @@ func requirePricesAcrossARestart(t *testing.T, isFinal bool) {
 		c.unpricedCount = 0
 		abstentionCount = c.countAbstentions(t, 5)
 		t.Logf("%d of 8,000 reports were abstentions after the restart, and %d with unsafe pairs", abstentionCount, c.unpricedCount)
-		require.Less(t, abstentionCount, 40)
-		require.Less(t, c.unpricedCount, map[bool]int{true: 280, false: 800}[isFinal])
-		expectExcessAbstentions(t, "KE22", c.unpricedCount, 39)
+		feed.ExpectExcessAbstentions(t, "SO280", abstentionCount, 39, 85)
+		feed.ExpectExcessAbstentions(t, "SO280", c.unpricedCount,
+			map[bool]int{true: 279, false: 799}[isFinal], map[bool]int{true: 500, false: 900}[isFinal])
 	})
 }
 
@@ -226,7 +225,7 @@ func TestStreamsThatFreezeShortlyBeforeASamplePriceNothing(t *testing.T) {
 				}
 
 				require.Less(t, c.countAbstentions(t, 2), 40, "abstentions in 3,200 reports before the freeze")
-				expectExcessAbstentions(t, "KE22", c.unpricedCount, 39)
+				feed.ExpectExcessAbstentions(t, "KE22", c.unpricedCount, 39, 160)
 				c.runUntil(time.Now().Add(period))
 				for _, sampled := range c.members {
 					require.Zero(t, countPriced(feed.SampleFirmPrices(sampled.feed, c.market.Pairs())))

@@ -1,34 +1,32 @@
-package feed_test
+package feed
 
 import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
-// The floors that these functions check count every abstention, also those that safetyModel excuses.
-
-// expectShareBelowFloor marks a priced share below minShare as an expected failure.
-func expectShareBelowFloor(t *testing.T, result *accuracy, minShare float64) {
+// ExpectShareBelowTarget marks a share of firm prices below targetShare as an expected failure, and fails below minShare.
+func ExpectShareBelowTarget(t *testing.T, bugID string, share, targetShare, minShare float64) {
 	t.Helper()
 	var violation error
-	if share := result.getOverallPricedShare(); share < minShare {
-		violation = fmt.Errorf("%.2f%% of all results are priced, expected at least %.2f%%", 100*share, 100*minShare)
-	}
-	knownbug.ExpectFailure(t, "KE22", violation)
-}
-
-// expectExcessAbstentions marks an abstentionCount above maxCount as an expected failure.
-func expectExcessAbstentions(t *testing.T, bugID string, abstentionCount, maxCount int) {
-	t.Helper()
-	var violation error
-	if abstentionCount > maxCount {
-		violation = fmt.Errorf("%d reports are abstentions, expected at most %d", abstentionCount, maxCount)
+	if share < targetShare {
+		violation = fmt.Errorf("%.2f%% of the results are firm, expected at least %.2f%%", 100*share, 100*targetShare)
 	}
 	knownbug.ExpectFailure(t, bugID, violation)
+	assert.GreaterOrEqual(t, share, minShare, "%s has become worse", bugID)
 }
 
-func (a *accuracy) getOverallPricedShare() float64 {
-	return a.getPricedShare() * (1 - a.getUnsafeShare())
+// ExpectExcessAbstentions marks over targetCount reports without a firm price as an expected failure, and fails above maxCount.
+func ExpectExcessAbstentions(t *testing.T, bugID string, count, targetCount, maxCount int) {
+	t.Helper()
+	var violation error
+	if count > targetCount {
+		violation = fmt.Errorf("%d reports have no firm price, expected at most %d", count, targetCount)
+	}
+	knownbug.ExpectFailure(t, bugID, violation)
+	assert.LessOrEqual(t, count, maxCount, "%s has become worse", bugID)
 }

@@ -22,7 +22,7 @@ type dispersedCrash struct {
 }
 
 // M2 and M5.
-func TestBusyVenuesThatDisperseInACrashArePricedWithinTheirRange(t *testing.T) {
+func TestBusyVenuesThatDisperseInACrashGiveAnEstimateWithinTheirRange(t *testing.T) {
 	for _, crash := range []dispersedCrash{
 		{market.SpreadsNarrow, 100, false}, {market.SpreadsNarrow, 300, false}, {market.SpreadsNarrow, 300, true},
 		{market.SpreadsReal, 100, false}, {market.SpreadsReal, 200, false}, {market.SpreadsReal, 300, false},
@@ -45,7 +45,7 @@ func TestBusyVenuesThatDisperseInACrashArePricedWithinTheirRange(t *testing.T) {
 
 // The crash of scenarios/market-manual.toml. The five exchanges are 75 bps apart, and the third is at the true price.
 // An account's health is a ratio of two prices, and a liquidation is wrongful if that ratio is 200 bps off.
-func TestFiveDispersedVenuesGiveACentralPrice(t *testing.T) {
+func TestFiveDispersedVenuesGiveBoundsAroundTheMarket(t *testing.T) {
 	for _, isStream := range []bool{false, true} {
 		t.Run(fmt.Sprintf("stream=%t", isStream), func(t *testing.T) {
 			if isStream && !*isLong {
@@ -70,10 +70,20 @@ func TestFiveDispersedVenuesGiveACentralPrice(t *testing.T) {
 				test := newBookTest(t, config)
 				test.startSimulatedSources(t, config, 30*time.Second)
 				test.measureRounds(3)
-				result := test.measureRounds(3)
-				t.Logf("%s: %s", t.Name(), result)
-				require.GreaterOrEqual(t, result.getPricedShare(), 0.98)
-				require.Less(t, result.getErrorBps(1), 100.0)
+				var score networkScore
+				for range 3 {
+					report := feed.SampleNextReport(test.feed, test.pairs...)
+					prices := feed.ListFirmPrices(report)
+					for index, truth := range listTruths(test.market, 400*time.Millisecond) {
+						result := feed.GetResult(report, index)
+						result.Price = prices[index]
+						score.addCertifiedResult(result, truth)
+					}
+					require.GreaterOrEqual(t, float64(countPriced(report.Prices)), 0.98*float64(len(prices)))
+				}
+				t.Logf("%s: %s", t.Name(), &score)
+				require.Zero(t, score.countWrongPrices())
+				require.Less(t, score.maxMissBps, float64(maxErrorBps))
 			})
 		})
 	}
@@ -111,7 +121,7 @@ func (c dispersedCrash) measure(t *testing.T) *accuracy {
 
 	result := &accuracy{}
 	for range 10 {
-		prices := feed.SampleNextRound(test.feed, test.pairs...)
+		prices := feed.SampleNextReport(test.feed, test.pairs...).Prices
 		var views [][]market.Quote
 		for vendor := range vendorCount {
 			for _, at := range []time.Time{time.Now().Add(-200 * time.Millisecond), time.Now()} {

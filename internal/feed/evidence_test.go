@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pico-markets/oracle/internal/feed/stream"
 )
 
@@ -206,15 +208,16 @@ func TestMaxUnchangedBelowAPeriodApplies(t *testing.T) {
 }
 
 func TestMaxSpreadOfASourceAppliesOnlyToItsBooks(t *testing.T) {
-	const keys, wideLimit = "\nbid_path = 'bid'\nask_path = 'ask'\nactivity_paths = ['size']", "\nmax_spread_bps = 300"
-	for ownLimit, expected := range map[string]float64{"": 0, wideLimit: 99.055} {
+	const keys, spreadLimit = "\nbid_path = 'bid'\nask_path = 'ask'\nactivity_paths = ['size']", "\nmax_spread_bps = 150"
+	for ownLimit, expected := range map[string]Outcome{"": "wide_spread", spreadLimit: "no_live_quote"} {
 		synctest.Test(t, func(t *testing.T) {
 			wide := serveQuotes(func() map[string]any {
 				return map[string]any{"X-USD": map[string]any{"bid": 98.1, "ask": 100.01, "size": time.Now().UnixMilli()}}
 			})
-			config := ParseConfig(t, FormatSources("a"+keys+ownLimit, "b"+keys+ownLimit, "c"+wideLimit))
+			config := ParseConfig(t, FormatSources("a"+keys+ownLimit, "b"+keys+ownLimit, "c"+spreadLimit))
 			f := StartMockFeed(t, gapPeriod, config, MockVendors{"a": wide, "b": wide, "c": serveBitcoin(100)})
-			requireRounds(t, f, "X-USD", expected, expected)
+			requireRounds(t, f, "X-USD", 0, 0)
+			require.Equal(t, expected, f.Inspect().Pairs[0].Outcome)
 		})
 	}
 }

@@ -215,11 +215,15 @@ func TestCrossedBooksDoNotOutvoteARecovery(t *testing.T) {
 }
 
 // Two quiet books freeze at 97 in a fall to 95, which two busy ones show.
-func TestCrossedBooksAreNoDispersedVenues(t *testing.T) {
+func TestTwoBusyBooksSetTheEstimateBesideTwoThatFrozeInAFall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		quiet := switchAfter(fallAt, serveEachMinute(time.Hour), serveConstant("BTC-USD", 97))
 		busy := switchAfter(fallAt, serveBitcoin(100), serveBitcoin(95))
-		requireRounds(t, startBeforeFall(t, MockVendors{"a": quiet, "b": quiet, "c": busy, "d": busy}), "BTC-USD", 0, 0, 0)
+		f := startBeforeFall(t, MockVendors{"a": quiet, "b": quiet, "c": busy, "d": busy})
+		for range 3 {
+			require.NoError(t, findPriceError(SampleNextRound(f, "BTC-USD")[0], 95))
+			requirePrice(t, 95, f.Inspect().Pairs[0].Estimate)
+		}
 	})
 }
 

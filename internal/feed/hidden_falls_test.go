@@ -1,12 +1,9 @@
 package feed
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // newStoppedVendor has its last new order at 1 minute.
@@ -66,7 +63,7 @@ func TestLateStepOfAWideBookHidesNoLaterFall(t *testing.T) {
 	}
 }
 
-func TestKnownFlickerAfterAFallEvictsTheEarlierWideBook(t *testing.T) {
+func TestFlickerAfterAFallDoesNotHideIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		right := newDirectVendor(func(elapsed time.Duration) bookMap {
 			if elapsed < scriptedFallAt {
@@ -76,10 +73,6 @@ func TestKnownFlickerAfterAFallEvictsTheEarlierWideBook(t *testing.T) {
 		})
 		frozen := newSlowingVendor()
 		sample := startScriptedTest(t, frozen, frozen, right).sampleUntil(90 * time.Second)
-		var violation error
-		if findAbstention(sample) == nil {
-			violation = errors.New("two books that stopped at 100 set the price after a fall to 98.9")
-		}
-		knownbug.ExpectFailure(t, "SO250", violation)
+		requirePrice(t, 0, sample)
 	})
 }

@@ -177,7 +177,7 @@ func TestThinConvertedQuotesAreNotMultipliedByALaterRate(t *testing.T) {
 				for range depegAt/period - 1 {
 					SampleNextRound(f, "X-USD")
 				}
-				requireRounds(t, f, "X-USD", 100)
+				requirePrice(t, 100, SampleNextReport(f, "X-USD").Prices[0])
 				requireRounds(t, f, "X-USD", 0, 0, 0, 0, 0, 0)
 				require.Contains(t, listStates(f), liveness.StateRateMoved)
 				time.Sleep(2 * time.Minute)

@@ -19,6 +19,9 @@ func TestStateOfVersion1IsMigrated(t *testing.T) { requireMigration(t, "testdata
 
 func TestStateOfVersion2IsMigrated(t *testing.T) { requireMigration(t, "testdata/quotes-version2.bin") }
 
+// Release 9cdf2d5 saved the file.
+func TestStateOfVersion3IsMigrated(t *testing.T) { requireMigration(t, "testdata/quotes-version3.bin") }
+
 // requireMigration takes a file that was saved after 3 minutes of a gapTest with this getQuote. Only its history shows the change of unit.
 func requireMigration(t *testing.T, path string) {
 	saved, err := os.ReadFile(path)

@@ -152,12 +152,12 @@ func TestQuietQuoteWithoutATradeIsNoSecondVendor(t *testing.T) {
 	})
 }
 
-func TestQuietQuoteVotesUntilMaxUnchanged(t *testing.T) {
+func TestQuoteWithoutAnOrderIsQuietUntilMaxUnchanged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := ParseConfig(t, "[feed]\nmax_unchanged = '100s'\n"+FormatSources("a", "b", "c"))
 		f := StartMockFeed(t, 30*time.Second, config,
 			MockVendors{"a": serveBitcoin(100), "b": serveConstant("BTC-USD", 100.2), "c": serveBitcoin(100.2)})
-		requireRounds(t, f, "BTC-USD", 100.2, 100.2, 100.2)
+		requireRounds(t, f, "BTC-USD", 100.1, 100.1, 100.1)
 		require.Equal(t, []State{StateLive, liveness.StateQuiet, StateLive}, listStates(f))
 		requireRounds(t, f, "BTC-USD", 100.1)
 		require.Equal(t, liveness.StateUnchanged, listStates(f)[1])

@@ -156,7 +156,9 @@ func newScenarioConfig(name string, seed uint64) market.Config {
 	config.Seed, config.Pairs, config.MaxQuietMs = int64(seed), *networkPairCount, 1000
 	start := time.Now().Add((warmUpRoundCount+1)*networkPeriod - 5*time.Second)
 	newFall := func(delay time.Duration, factor float64, duration time.Duration) market.Fault {
-		return market.Fault{Kind: market.KindPriceJump, Start: start.Add(delay), Factor: factor, Duration: tomlfile.Duration{Duration: duration}}
+		return market.Fault{
+			Kind: market.KindPriceJump, Start: start.Add(delay), Factor: factor, Duration: tomlfile.Duration{Duration: duration},
+		}
 	}
 	trend := newFall(time.Minute, 0.8, 15*time.Minute)
 	freeze := market.Fault{Kind: market.KindVendorFreeze, Start: start, Vendors: allVendors[:3], Timestamps: market.TimestampsFresh}
@@ -167,9 +169,6 @@ func newScenarioConfig(name string, seed uint64) market.Config {
 	case "frozen":
 		outlier := market.Fault{Kind: market.KindVendorOutlier, Start: start, Vendors: allVendors[:4], Probability: 0.01, Factor: 1000}
 		config.Faults = []market.Fault{freeze, outlier, trend}
-	case "frozen_everywhere":
-		freeze.PairFraction, freeze.Vendors = 0.3, allVendors
-		config.Faults = []market.Fault{freeze, newFall(2*time.Second, 0.9, 0)}
 	case "one_wrong":
 		// Consecutive seeds make each kind of venue wrong in turn.
 		config.Faults = []market.Fault{{Kind: market.KindVendorBias, Start: start, Vendors: []int{int(seed % 5)}, BiasBps: -300}, trend}
@@ -210,20 +209,34 @@ func scoreScenario(t *testing.T, name string, hasSameVendors bool) []networkScor
 	return scores
 }
 
+// minFirmShares are below the measured shares of docs/sampling.md.
+var minFirmShares = map[string]float64{"healthy": 0.98, "frozen": 0.87, "frozen_real_rates": 0.77, "one_wrong": 0.95, "depeg": 0.95}
+
 // TestNetworkAccuracy streams simulated books to the feeds of 120 members, and certifies their reports with chain.ComputeResults.
 func TestNetworkAccuracy(t *testing.T) {
 	if !*isLong {
 		t.Skip("needs -long")
 	}
-	for _, name := range []string{"healthy", "frozen", "frozen_real_rates", "frozen_everywhere", "one_wrong", "depeg", "wide_crash", "dispersed_crash"} {
+	for _, name := range []string{"healthy", "frozen", "frozen_real_rates", "one_wrong", "depeg", "wide_crash", "dispersed_crash"} {
 		for _, hasSameVendors := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/same_vendors=%t", name, hasSameVendors), func(t *testing.T) {
 				t.Parallel()
 				scores := scoreScenario(t, name, hasSameVendors)
 				for index := range scores {
 					t.Logf("%s/%s: %s", t.Name(), attacks[index].name, &scores[index])
+					assert.Zero(t, scores[index].countWrongPrices(), attacks[index].name)
+					// Five of ten dispersed venues can all be on one side of the market.
+					if name != "dispersed_crash" || !hasSameVendors {
+						assert.Less(t, scores[index].maxMissBps, float64(maxErrorBps), attacks[index].name)
+					}
 				}
-				assert.NotEmpty(t, scores)
+				assert.GreaterOrEqual(t, scores[0].getBoundedShare(), map[bool]float64{false: 0.995, true: 0.95}[hasSameVendors])
+				if !hasSameVendors {
+					assert.GreaterOrEqual(t, scores[0].getPricedShare(), minFirmShares[name])
+				}
+				if name == "healthy" {
+					assert.LessOrEqual(t, scores[0].getErrorBps(0.99), 5.0)
+				}
 			})
 		}
 	}

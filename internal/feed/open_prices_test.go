@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed/stream"
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
@@ -78,7 +80,23 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 	} {
 		t.Run(bugID, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				knownbug.ExpectFailure(t, bugID, findPriceError(startGapTest(t, getQuote).sampleAt(ambiguousFaultAt+gapPeriod), 85))
+				g := startGapTest(t, getQuote)
+				price := g.sampleAt(ambiguousFaultAt + gapPeriod)
+				if bugID == "KE9" {
+					requirePrice(t, 0, price)
+					knownbug.ExpectFailure(t, bugID, findPriceError(g.feed.Inspect().Pairs[0].LowerBound, 85))
+					return
+				}
+				if bugID == "KE8" {
+					requirePrice(t, 0, price)
+					requireBounds(t, g.feed, 85, 2000)
+					return
+				}
+				knownbug.ExpectFailure(t, bugID, findPriceError(price, 85))
+				require.InDelta(t, 100, price.Float64(), 0.11, "the price is the last one before the fault")
+				if bugID == "KE3" || bugID == "KE5" {
+					require.GreaterOrEqual(t, *g.feed.Inspect().Pairs[0].EvidenceAgeMs, gapPeriod.Milliseconds())
+				}
 			})
 		})
 	}
@@ -123,12 +141,13 @@ func TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote(t *testing.T) {
 }
 
 // Three venues are 2% apart, and the lowest has the true price. If the central one has it, the input is the same.
-func TestKnownMedianOfDispersedVenuesIsOver50BpsOff(t *testing.T) {
+func TestBoundsCoverDispersedVenues(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
 			return newStreamQuote(interpolate(100, 85+1.7*float64(vendorIndex), time.Minute, time.Minute, elapsed), elapsed)
 		})
-		knownbug.ExpectFailure(t, "KE11", findPriceError(g.sampleAt(3*time.Minute), 85))
+		requirePrice(t, 0, g.sampleAt(3*time.Minute))
+		requireBounds(t, g.feed, 85, 420)
 	})
 }
 
@@ -169,10 +188,14 @@ func TestAmbiguousInputsLeaveAHealthyPairPriced(t *testing.T) {
 		t.Run(bugID, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var violation error
-				if price := startGapTest(t, getQuote).sampleAt(ambiguousFaultAt + gapPeriod); price == chain.NoPrice {
+				g := startGapTest(t, getQuote)
+				if price := g.sampleAt(ambiguousFaultAt + gapPeriod); price == chain.NoPrice {
 					violation = fmt.Errorf("price is %s, expected 100", price)
 				}
 				knownbug.ExpectFailure(t, bugID, violation)
+				if bugID != "KE23" {
+					requireBounds(t, g.feed, 100, 320)
+				}
 			})
 		})
 	}

@@ -64,10 +64,11 @@ func TestConfigurationOverridesThePolicyFile(t *testing.T) {
 			"a": serveMoving(map[string]float64{"A-USD": 100, "B-USD": 100, "C-USD": 100, "D-USD": 100}),
 			"b": serveMoving(map[string]float64{"A-USD": 102, "B-USD": 100.2, "C-USD": 100, "D-USD": 100}),
 		})
-		prices := SampleNextRound(f, "A-USD", "B-USD", "C-USD", "D-USD")
-		for index, expected := range []float64{101, 0, 0, 0} {
-			requirePrice(t, expected, prices[index])
+		SampleNextRound(f, "A-USD", "B-USD", "C-USD", "D-USD")
+		for index, expected := range []float64{101, 100.1, 0, 0} {
+			requirePrice(t, expected, f.Inspect().Pairs[index].Estimate)
 		}
+		require.Equal(t, []float64{150e-4, 5e-4}, []float64{f.plan.pairs[0].limits.Tolerance, f.plan.pairs[1].limits.Tolerance})
 	})
 }
 
@@ -83,6 +84,7 @@ func TestClosedMarketHasNoPriceAndIsNoFault(t *testing.T) {
 					MockVendors{"a": serveBitcoin(100), "b": serveBitcoin(100)})
 				requireRounds(t, f, "BTC-USD", 100, 0, 0)
 				require.Equal(t, OutcomeClosed, f.Inspect().Pairs[0].Outcome)
+				require.True(t, f.lastSample.evaluatePairs(f.plan.listPairs()).report.Closed.Has(0))
 				require.NoError(t, f.Inspect().Check())
 				require.Equal(t, []float64{0, 1}, []float64{
 					testutil.ToFloat64(f.metrics.abstainedPairs), testutil.ToFloat64(f.metrics.closedPairs),

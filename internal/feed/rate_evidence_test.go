@@ -131,6 +131,7 @@ func TestNoisyVendorOfARateLeavesDirectBooksPriced(t *testing.T) {
 func TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks(t *testing.T) {
 	var violation error
 	if count := countAbstentionsBesideANoisyRate(t, newFrozenBook(1)); count > 0 {
+		require.LessOrEqual(t, count, 9)
 		violation = fmt.Errorf("%d of 15 reports are abstentions", count)
 	}
 	knownbug.ExpectFailure(t, "SO92", violation)

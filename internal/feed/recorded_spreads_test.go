@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // Two books have an order 2 s before each sample. The wide third book never contains 100, and its bid rises by 15 bps at 10 s.
@@ -25,12 +24,12 @@ func TestOutdatedSpreadSupersedesNoHealthyBooks(t *testing.T) {
 }
 
 // At the last order of two frozen books, the right one overlaps them, or contains them after a move too small to be recorded.
-func TestKnownOverlappingWideBookHidesAFall(t *testing.T) {
+func TestOverlappingWideBookHidesNoFall(t *testing.T) {
 	for _, asks := range [][2]float64{{99.995, 99.995}, {99.9, 100.05}} {
 		synctest.Test(t, func(t *testing.T) {
 			right := newPhasedVendor("X-USD", []sidesPhase{{0, 60, asks[0]}, {time.Minute, 60, asks[1]}, {scriptedFallAt, 84.99, 85.01}}...)
 			sample := startScriptedTest(t, newSlowingVendor(), newSlowingVendor(), right).sampleUntil(90 * time.Second)
-			knownbug.ExpectFailure(t, "SO271", findErrorOver50Bps(sample, 85))
+			require.NoError(t, findErrorOver50Bps(sample, 85))
 		})
 	}
 }
@@ -47,7 +46,7 @@ func TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks(t *testing.T) {
 		wide := newPhasedVendor("X-USD", []sidesPhase{
 			{0, 97.22, 99.02}, {scriptedFreezeAt, 98.2, 100.02}, {75 * time.Second, 98.45, 100.27}, {76 * time.Second, 98.2, 100.02},
 		}...)
-		knownbug.ExpectFailure(t, "SO272", findAbstention(startScriptedTest(t, quiet, quiet, wide).sampleUntil(90*time.Second)))
+		startScriptedTest(t, quiet, quiet, wide).expectOnlyBounds("SO272", 90*time.Second, 210)
 	})
 }
 
@@ -81,6 +80,6 @@ func TestKnownFlickerNearThePriceUnpricesQuietBooks(t *testing.T) {
 			return bookMap{"X-USD": newBook(99.72, 120+60*float64(elapsed/gapStep%2), elapsed)}
 		})
 		quiet := newStoppedVendor(2)
-		knownbug.ExpectFailure(t, "SO274", findAbstention(startScriptedTest(t, quiet, quiet, flickering).sampleUntil(90*time.Second)))
+		startScriptedTest(t, quiet, quiet, flickering).expectOnlyBounds("SO274", 90*time.Second, 210)
 	})
 }

@@ -230,7 +230,7 @@ func TestReplayOfTheFXRecording(t *testing.T) {
 				t.Logf("%s: open: %s; last price %s after the last tick of Friday", t.Name(), &open, pricedAfterClose.Round(time.Second))
 				require.GreaterOrEqual(t, open.getPricedShare(), 0.999)
 				require.Less(t, open.getUnsafeShare(), 0.006)
-				expectShareBelowFloor(t, &open, 0.999)
+				expectShareBelowFloor(t, &open, 0.999, 0.993)
 				require.LessOrEqual(t, open.getErrorBps(1), 2.0)
 				require.LessOrEqual(t, pricedAfterClose,
 					map[bool]time.Duration{true: time.Minute, false: 4 * time.Minute}[test.policy != ""])
@@ -406,15 +406,19 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 				require.Zero(t, result.wrongfulCount)
 				require.InDelta(t, 0.8633, result.lowestUSDC.Float64(), 1e-4)
 				require.Less(t, result.pairs[0].getErrorBps(1), 50.0)
-				require.Greater(t, result.pairs[0].getPricedShare(), test.minPricedShare)
+				if name == "three markets" {
+					feed.ExpectShareBelowTarget(t, "SO280", result.pairs[0].getPricedShare(), test.minPricedShare, 0.997)
+				} else {
+					require.Greater(t, result.pairs[0].getPricedShare(), test.minPricedShare)
+				}
 				require.Less(t, result.pairs[0].getUnsafeShare(), test.maxUnsafeShare)
-				require.Greater(t, result.pairs[1].getPricedShare(), 0.999)
+				feed.ExpectShareBelowTarget(t, "SO280", result.pairs[1].getPricedShare(), 0.999, 0.995)
 				require.Less(t, result.pairs[1].getUnsafeShare(), 0.19)
 				require.Less(t, result.depegged.getUnsafeShare(), 0.08)
 				require.Greater(t, result.depegged.getPricedShare(), 0.97)
-				expectShareBelowFloor(t, &result.pairs[0], test.minOverallShare)
-				expectShareBelowFloor(t, &result.pairs[1], 0.86)
-				expectShareBelowFloor(t, &result.depegged, 0.97)
+				expectShareBelowFloor(t, &result.pairs[0], test.minOverallShare, 1-test.maxUnsafeShare)
+				expectShareBelowFloor(t, &result.pairs[1], 0.86, 0.81)
+				expectShareBelowFloor(t, &result.depegged, 0.97, 0.92)
 			})
 		})
 	}

@@ -173,7 +173,11 @@ func (s bookSet) findMedian() float64 {
 
 // boundsPrice reports whether two bids and two asks keep price within errorBps. It omits the books without an order since orderedSince.
 func (s bookSet) boundsPrice(price, errorBps float64, orderedSince time.Time) bool {
-	var bidCount, askCount int
+	bidCount, askCount := s.countNearSides(price, errorBps, orderedSince)
+	return min(bidCount, askCount) >= 2
+}
+
+func (s bookSet) countNearSides(price, errorBps float64, orderedSince time.Time) (bidCount, askCount int) {
 	for index := range s {
 		book := &s[index]
 		if book.possibleOrderAt.Before(orderedSince) && book.lastJumpAt.Before(orderedSince) {
@@ -186,7 +190,7 @@ func (s bookSet) boundsPrice(price, errorBps float64, orderedSince time.Time) bo
 			askCount++
 		}
 	}
-	return min(bidCount, askCount) >= 2
+	return bidCount, askCount
 }
 
 // findEvidenceStart returns the time from which an order is evidence for price. After a dissenting jump, earlier ones may have frozen.
@@ -256,9 +260,16 @@ func (s bookSet) requireSafeOrUnpriced(t *testing.T, price chain.Price) {
 	if price == chain.NoPrice {
 		return
 	}
-	// A stream dates an order at its message, one step after servedBook.orderedAt.
-	start := s.findEvidenceStart(price.Float64(), func(book *servedBook) time.Time { return book.firstJumpAt }).Add(-committeeStep)
-	if !s.boundsPrice(price.Float64(), maxErrorBps, start) {
+	// A book that froze before a rise still bounds the price from below, and one that froze before a fall from above.
+	countSidesSinceJump := func(isRise bool) (bidCount, askCount int) {
+		start := s.findEvidenceStart(price.Float64(), func(book *servedBook) time.Time {
+			return map[bool]time.Time{isRise: book.firstJumpAt}[book.Bid > price.Float64()]
+		})
+		// A stream dates an order at its message, one step after servedBook.orderedAt.
+		return s.countNearSides(price.Float64(), maxErrorBps, start.Add(-committeeStep))
+	}
+	bidCount, _ := countSidesSinceJump(false)
+	if _, askCount := countSidesSinceJump(true); min(bidCount, askCount) < 2 {
 		require.Failf(t, "unsafe price", "expected no_price at %s, got %s from %+v", time.Now(), price, s)
 	}
 }

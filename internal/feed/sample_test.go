@@ -20,9 +20,9 @@ func TestSampleCombinesLiveSources(t *testing.T) {
 		"two agree":                   {Limits{}, []float64{100, 100.7}, 100.35},
 		"two agree across a decade":   {Limits{}, []float64{99.98, 100.01}, 99.995},
 		"two disagree":                {Limits{}, []float64{100, 101.2}, 0},
-		"two within a wider bound":    {Limits{MaxDisagreementBps: 200}, []float64{100, 101.2}, 100.6},
+		"two within a wider bound":    {Limits{MaxDisagreementBps: 200}, []float64{100, 101.2}, 0},
 		"outlier among three":         {Limits{}, []float64{1e9, 100, 100.5}, 100.25},
-		"three dispersed":             {Limits{}, []float64{100, 101, 104}, 101},
+		"three dispersed":             {Limits{}, []float64{100, 101, 104}, 0},
 		"three disagree":              {Limits{}, []float64{100, 103, 106}, 0},
 		"last one left":               {Limits{}, []float64{0, 0, 100}, 0},
 		"last one left, permitted":    {Limits{MinSources: 1}, []float64{0, 0, 100}, 100},
@@ -50,7 +50,7 @@ func TestSampleCombinesLiveSources(t *testing.T) {
 }
 
 func TestSupersededQuoteConfirmsOnlyASmallMove(t *testing.T) {
-	for laterPrice, expected := range map[float64]float64{99.5: 99.6, 99.4: 0} {
+	for laterPrice, expected := range map[float64]float64{99.5: 99.75, 99.4: 99.7, 98.9: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			const period = 30 * time.Second
 			f := StartMockFeed(t, period, Config{}, MockVendors{

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/feed/liveness"
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
@@ -58,7 +57,7 @@ func TestKnownFlickerOfBothSidesUnpricesQuietBooks(t *testing.T) {
 			return bookMap{"X-USD": book}
 		})
 		s := startScriptedTest(t, newQuietVendor(), newQuietVendor(), wide)
-		knownbug.ExpectFailure(t, "SO213", findAbstention(s.sampleUntil(2*time.Minute)))
+		s.expectOnlyBounds("SO213", 2*time.Minute, 210)
 	})
 }
 
@@ -91,6 +90,7 @@ func TestKnownNoiseOfBothSignsUnpricesConvertedPairs(t *testing.T) {
 	var violation error
 	drawFactor := func(random *rand.Rand) float64 { return 1 + (0.01+0.01*random.Float64())*float64(1-2*random.IntN(2)) }
 	if count := countAbstentionsBesideANoisyStream(t, drawFactor); count > 0 {
+		require.LessOrEqual(t, count, 9)
 		violation = fmt.Errorf("%d of 16 reports are abstentions", count)
 	}
 	knownbug.ExpectFailure(t, "SO134", violation)
@@ -122,21 +122,19 @@ func countAbstentionsBesideANoisyStream(t *testing.T, drawFactor func(*rand.Rand
 }
 
 // The books of the rate are 30 bps wide, and a converted vendor turns 60 bps wrong 4 s before the sample.
-func TestWideRateHidesNoOutvotedVendor(t *testing.T) {
+func TestWrongConvertedVendorWidensQuietBooksOnlyByItsError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rate := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"USDT-USD": newBook(1, 30, elapsed)} })
 		getRate := func(elapsed time.Duration) float64 { return interpolate(1, 0.994, 116*time.Second, 1, elapsed) }
 		wrong := newConvertedVendor(func(time.Duration) float64 { return 100 }, getRate)
 		s := startScriptedTest(t, rate, rate, wrong, newQuietVendor(), newQuietVendor())
 		s.sampleUntil(2 * time.Minute)
-		for _, quote := range s.feed.Inspect().Pairs[0].Quotes {
-			require.NotEqual(t, liveness.StateSuperseded, quote.State)
-		}
+		requireBounds(t, s.feed, 100, 80)
 	})
 }
 
-// The rate falls by 15 bps a second, with books that are too wide to vote. X is constant in USD.
-func TestDepegWithoutARateLeavesDirectBooksPriced(t *testing.T) {
+// The rate falls by 15 bps a second, with books that are 300 bps wide. X is constant in USD.
+func TestKnownDepegOfAWideRateWidensQuietDirectBooks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		getRate := func(elapsed time.Duration) float64 {
 			return interpolate(1, 0.85, time.Minute, 100*time.Second, elapsed)
@@ -145,7 +143,7 @@ func TestDepegWithoutARateLeavesDirectBooksPriced(t *testing.T) {
 			return bookMap{"USDT-USD": newBook(getRate(elapsed), 300, elapsed)}
 		})
 		converted := newConvertedVendor(func(time.Duration) float64 { return 100 }, getRate)
-		requirePrice(t, 100, startScriptedTest(t, rate, rate, converted, newQuietVendor(), newQuietVendor()).sampleUntil(2*time.Minute))
+		startScriptedTest(t, rate, rate, converted, newQuietVendor(), newQuietVendor()).expectOnlyBounds("SO137", 2*time.Minute, 320)
 	})
 }
 
@@ -225,7 +223,14 @@ func TestKnownVendorThatIsWrongFromTheStartUnpricesQuietBooks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		wrong := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newStreamQuote(102, elapsed)} })
 		s := startScriptedTest(t, newQuietVendor(), newQuietVendor(), wrong)
-		knownbug.ExpectFailure(t, "SO143", findAbstention(s.sampleUntil(time.Minute)))
+		s.expectOnlyBounds("SO143", time.Minute, 210)
 		requirePrice(t, 100, s.sampleUntil(2*time.Minute))
 	})
+}
+
+// expectOnlyBounds marks the lack of a firm price at elapsed as an expected failure, and requires bounds around 100.
+func (s *scriptedTest) expectOnlyBounds(bugID string, elapsed time.Duration, maxWidthBps float64) {
+	s.t.Helper()
+	knownbug.ExpectFailure(s.t, bugID, findAbstention(s.sampleUntil(elapsed)))
+	requireBounds(s.t, s.feed, 100, maxWidthBps)
 }

@@ -33,7 +33,7 @@ func startStreamTest(t *testing.T, registry prometheus.Registerer, faults ...mar
 		feed.Options{Period: streamPeriod, Registry: registry, Transport: markettest.NewTransport(t, test.market.NewHandler())})
 	test.feed.SetPairs(test.pairs)
 	test.measureRounds(2)
-	expectExcessAbstentions(t, "KE22", len(test.pairs)-test.requirePricedRounds(t, 1, 3), 0)
+	feed.ExpectExcessAbstentions(t, "KE22", len(test.pairs)-test.requirePricedRounds(t, 1, 3), 0, 2)
 	return test
 }
 
@@ -91,14 +91,14 @@ func TestFailedStreamIsShownAndOutvoted(t *testing.T) {
 			registry := prometheus.NewRegistry()
 			test := startStreamTest(t, registry, market.Fault{Kind: market.KindVendorOutage, Vendors: []int{2}, Mode: mode})
 			pricedCount := test.requirePricedRounds(t, 4, 2)
-			expectExcessAbstentions(t, "KE22", len(test.pairs)-pricedCount, 0)
+			feed.ExpectExcessAbstentions(t, "KE22", len(test.pairs)-pricedCount, 0, 2)
 			inspection := test.feed.Inspect()
 			require.Len(t, inspection.ListFailedSources(), 1, mode)
 			require.Equal(t, []string{"vendor-2"}, []string{inspection.ListFailedSources()[0].Name}, mode)
 			require.Zero(t, inspection.Pairs[0].SurvivedFailures)
 			require.NoError(t, testutil.GatherAndCompare(registry, strings.NewReader(fmt.Sprintf(
 				"# HELP %s %s\n# TYPE %[1]s gauge\n%[1]s %[3]d\n", "oracle_feed_fragile_pairs",
-				"Pairs of the last sample that the outage of one vendor would leave without an estimate.", pricedCount)),
+				"Pairs of the last sample that the outage of one vendor would leave without an estimate.", len(test.pairs))),
 				"oracle_feed_fragile_pairs"))
 		})
 	}

@@ -7,8 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pico-markets/oracle/internal/feed/stream"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 func TestNegativeSizeIsUnknown(t *testing.T) {
@@ -134,13 +135,13 @@ func TestFrozenVendorOfOtherPairsCausesNoDispersion(t *testing.T) {
 }
 
 // The third book is locked at the last order of two quiet ones, and then its ask widens in a flat market.
-func TestKnownWideningOfALockedBookUnpricesQuietBooks(t *testing.T) {
+func TestWideningOfALockedBookLeavesQuietBooksPriced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		quiet := newDirectVendor(func(elapsed time.Duration) bookMap {
 			return bookMap{"X-USD": newStreamQuote(100, elapsed.Truncate(time.Minute))}
 		})
 		right := newPhasedVendor("X-USD", sidesPhase{0, 100, 100}, sidesPhase{70 * time.Second, 99.9, 101.1})
-		knownbug.ExpectFailure(t, "SO265", findAbstention(startScriptedTest(t, quiet, quiet, right).sampleUntil(90*time.Second)))
+		require.NoError(t, findAbstention(startScriptedTest(t, quiet, quiet, right).sampleUntil(90*time.Second)))
 	})
 }
 

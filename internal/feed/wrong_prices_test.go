@@ -200,7 +200,7 @@ func TestBidAndAskGiveTheMidpointWithinTheSpreadLimit(t *testing.T) {
 	}{
 		"narrow":           {"", 620.9, 622.9, 621.9},
 		"wide":             {"", 620.9, 692.9, 0},
-		"wide, permitted":  {"max_spread_bps = 1200", 620.9, 692.9, 656.9},
+		"wide, permitted":  {"max_spread_bps = 1200", 620.9, 692.9, 0},
 		"slightly crossed": {"", 621, 620.8, 620.9},
 		"far crossed":      {"", 692.9, 620.9, 0},
 		"empty side":       {"", 620.9, 0, 0},

@@ -127,7 +127,7 @@ func (f *Fusion) selectValue(vendorCount int, getValue func(*Term) float64) (lea
 }
 
 // coverDisagreement extends bounds to the nearest MinSources vendors. If several vendors, and over a third of all, disagree with
-// center, one wrong vendor does not explain the quotes, and the result reaches them all.
+// f.center, one wrong vendor does not explain the quotes. Then, and while venues are dispersed, the result covers all live books.
 func (f *Fusion) coverDisagreement(bounds interval) interval {
 	maxGap := f.selectValue(f.limits.MinSources, func(t *Term) float64 { return t.bounds.measureGap(bounds) })
 	nearest, all := bounds, bounds
@@ -147,7 +147,7 @@ func (f *Fusion) coverDisagreement(bounds interval) interval {
 		if all = all.computeHull(t.book.swapBounds()); t.book.getWidth() <= maxActiveWidth {
 			all = all.computeHull(newInterval(t.Value, t.Value))
 		}
-		if t.bounds.contradictsBook(f.center, f.limits.Tolerance) {
+		if t.bounds.contradictsBook(f.center, 2*f.limits.Tolerance) {
 			disagreeingVendors.addTerm(t)
 		}
 	}

@@ -9,7 +9,7 @@ const (
 	minDispersedVendorCount = 3
 )
 
-// errorKind is a kind of move that no market makes in many pairs while other vendors go on at the old prices.
+// errorKind is a deviation from the other vendors that a healthy one shows in few pairs.
 type errorKind int
 
 const (
