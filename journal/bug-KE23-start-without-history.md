@@ -1,7 +1,9 @@
 # KE23: a start without history unprices quiet pairs
 
-- **State:** no fix possible. A pair has no price until two vendors show a new order.
+- **State:** proposed as an assumption, which needs an independent check. Books without an order since a first start are the same input as frozen ones, so the member abstains.
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`)
+- **Test:** `TestAmbiguousInputsLeaveAHealthyPairPriced`
 
 It is the input of a pair that froze before the start.
+
+The account above precedes [interval fusion](interval-fusion.md), which the state describes.

@@ -1,8 +1,8 @@
 # SO142: backdated entries of one polled vendor unprice quiet books
 
-- **State:** partly fixed. An entry of the final poll that is dated up to 60 s before the last one, at another price, unprices books without a later order, unless it is one of 8 wild outliers
+- **State:** open. A backdated error in the final poll still causes an abstention.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestBackdatedOutliersLeaveQuietBooksPriced`, `TestLaterOrderAtThePriceRefutesABackdatedMove`, `TestKnownBackdatedErrorInTheFinalPollUnpricesQuietBooks` (`internal/feed`)
+- **Test:** `TestKnownBackdatedErrorInTheFinalPollUnpricesQuietBooks`
 
 The cost of SO111, which release 4f00945 does not have. While the vendor's stored book is narrow and confirms the price, two kinds of skipped move no longer count:
 
@@ -12,3 +12,5 @@ The cost of SO111, which release 4f00945 does not have. While the vendor's store
 A first version took the arrival of that order for its time. A lagging replica then erased a fall, which `TestLaggingReplicaRefutesNoBackdatedFall` shows. `TestBackdatedOutliersHideNoFall` covers the second kind. Shown in virtual time only.
 
 The rest has the input of SO111: a vendor whose clock steps back before a real move, beside two frozen books.
+
+The account above precedes [interval fusion](interval-fusion.md), which the state describes.

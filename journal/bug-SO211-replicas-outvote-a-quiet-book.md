@@ -1,9 +1,11 @@
 # SO211: frozen replicas outvote a quiet book after a start without history
 
-- **State:** partly fixed. Until they repeat a book, two frozen vendors outvote a right one that has shown exactly as many books
+- **State:** proposed as an assumption, which needs an independent check. A healthy market gives the same input: two right vendors and a wrong one, each with three orders.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestKnownFrozenReplicasOutvoteAsManyRightBooks` (`internal/feed`)
+- **Test:** `TestKnownFrozenReplicasOutvoteAsManyRightBooks`
 
 The rest of SO110: 100 for 80. Its rule applied only against a vendor with more distinct books. For its first 4 minutes, a quote now outvotes an initial dissent only with 9 books, or with exactly as many as the dissenter and no repetition. That widens SO143 to a wrong vendor that is quieter than the others.
 
 **Failed attempt.** Without the exemption for equal numbers, one outlier among three busy polled vendors unpriced the first round, and `TestSampleCombinesLiveSources` and two other tests failed. That is the input of the rest.
+
+The account above precedes [interval fusion](interval-fusion.md), which the state describes.

@@ -1,8 +1,8 @@
 # SO61: one polled vendor that turns wrong unprices every pair for a round
 
-- **State:** partly fixed. Open for an error that begins after the poll before the final one
+- **State:** proposed as an assumption, which needs an independent check. The onset is the same input as a freeze of the other vendors before a move, so that round is not firm.
 - **Found by:** a developer (a model), with `scenarios/market-vendor-faults.toml`
-- **Test:** `TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced`, `TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing`, `TestFlappingVendorAddsAtMostOnePollPerSecond`;
+- **Test:** `TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound`
   the remainder is `TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound` (`internal/feed`)
 
 **How it shows.** One vendor of five turns 300 bps high, and the next round has no price for 400 of 400 pairs. The price guard introduced this.
@@ -23,3 +23,5 @@ A source with `min_interval` of 1 s, as the Kraken and OKX presets have, has no 
 **Streams.** In `scenarios/market-stream-faults.toml` a stream steps back 10 minutes, 500 ms before a sample. On 20 validators 36 of 400 pairs had no price in that round, and one in a later round.
 Such a pair needs a later order at two vendors, and those books have about one a second. The lab's checker now decides that for each pair from the simulator's quotes,
 and found 3 of 6,400 results avoidable, against the scenario's original limit of 0.1%. Its margin is the feed's 250 ms plus 50 ms for a vendor's batch; with 250 ms alone it found 6.
+
+The account above precedes [interval fusion](interval-fusion.md), which the state describes.

@@ -1,8 +1,8 @@
 # SO62: stopped books set the price while the only right book still overlaps them
 
-- **State:** partly fixed. A move of that book by under 20 bps, or to within 30 bps of the price, is missed; the seeds show errors of up to 70 bps
+- **State:** fixed. Every move of a wide book widens the stopped ones.
 - **Found by:** the property tests
-- **Test:** `TestMoveOfAWideBookSupersedesStoppedBooks`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`)
+- **Test:** `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice`
 
 Six of 1,000 new seeds gave errors of 50 to 100 bps. A book no longer counts if, since its last order, both sides of another have moved toward a side that is over 50 bps from the price.
 
@@ -28,3 +28,5 @@ Seeds 930000 to 930999 of every property, run before SO123, exceeded 50 bps in 9
 | Any distance, against a book that has returned to an earlier one | 99.42% | 86.1% | 3 |
 
 **Same input:** two healthy quiet books, and a wide one that moves by a tick and still contains their price.
+
+The account above precedes [interval fusion](interval-fusion.md), which the state describes.
