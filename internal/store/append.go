@@ -30,7 +30,7 @@ func (s *Store) Append(rounds ...*chain.Round) error {
 		}
 		parent = &round.Header
 	}
-	return s.extendTip(current.record, rounds, current.checkpoint)
+	return s.extendTip(*current, rounds)
 }
 
 // SetIncomingRound announces a certified round, if other writes precede its Append.
@@ -51,28 +51,40 @@ func (s *Store) classifyOldHeader(header *chain.Header) error {
 	return fmt.Errorf("round %d: %w", header.Round, ErrDuplicate)
 }
 
-// extendTip requires appendMutex.
-func (s *Store) extendTip(parent *record, rounds []*chain.Round, start checkpoint) error {
+// extendTip publishes next with rounds added. It requires appendMutex.
+func (s *Store) extendTip(next tip, rounds []*chain.Round) error {
 	s.SetIncomingRound(rounds[len(rounds)-1].Header.Round)
-	records, err := s.newRecords(parent, rounds)
+	records, err := s.newRecords(next.record, rounds)
 	if err != nil {
 		return err
 	}
 	newest := records[len(records)-1]
 	arrived, err := s.recordArrival(&newest.round.Header)
 	if err == nil {
+		err = s.writeParentLeaves(rounds)
+	}
+	if err == nil {
 		err = s.segments.writeRecords(records)
 	}
 	if err != nil {
 		return fmt.Errorf("store round %d: %w", newest.round.Header.Round, err)
 	}
-	previous := s.tip.Swap(&tip{newest, &newest.round.Header, start, make(chan struct{})})
+	next.record, next.header, next.replaced = newest, &newest.round.Header, make(chan struct{})
+	for _, round := range rounds {
+		if round.IsCertified() {
+			next.certified = round
+		}
+	}
+	previous := s.tip.Swap(&next)
 	s.arrival.Store(arrived)
 	close(previous.replaced)
 	return nil
 }
 
 func (s *Store) newRecords(parent *record, rounds []*chain.Round) (records []*record, err error) {
+	if parent == nil {
+		parent = newParentStub(rounds[0])
+	}
 	for _, round := range rounds {
 		if err := s.checkCommittees(&round.Header); err != nil {
 			return nil, fmt.Errorf("store round %d: %w", round.Header.Round, err)

@@ -20,14 +20,12 @@ func (f *fixture) restartFromCheckpoint(position int) {
 	require.NoError(f.t, f.store.Append(f.rounds[position+1:]...))
 }
 
-func TestEachCopyOfTheCheckpointMarkerRestoresTheOther(t *testing.T) {
+func TestEachCopyOfTheManifestRestoresTheOther(t *testing.T) {
 	t.Parallel()
 	f := newHandoverFixture(t)
 	f.restartFromCheckpoint(2)
-	// The second state is that of release 4f00945.
-	for _, pattern := range []string{"rounds/checkpoint-*", markerListName, "rounds/checkpoint-*"} {
-		require.NoError(t, os.Remove(f.findFiles(pattern)[0]))
-		f.reopen()
+	for _, pattern := range []string{"manifest.0", "manifest.1", "manifest.0"} {
+		f.openWithoutFiles(pattern)
 		require.Equal(t, uint64(6), f.store.FirstHeight())
 		require.NoError(t, f.store.FindDamage(t.Context()))
 		require.Empty(t, f.store.DamagedHeights())
@@ -60,9 +58,9 @@ func TestCheckpointMarkerHidesNoEarlierRound(t *testing.T) {
 
 func TestLastPriceOfARelistedPairIsNotTakenFromBeforeTheCheckpoint(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
+	f := newFormat1Fixture(t)
 	f.appendRounds(make([]chaintest.Options, 3)...)
-	require.NoError(t, f.store.writeCheckpoints([]checkpoint{newCheckpoint(&f.rounds[1].Header)}))
+	require.NoError(t, f.store.updateManifest(func(m *manifest) { m.Format1Starts = []uint64{2} }))
 	abstain := func(int, int) chain.Price { return chain.NoPrice }
 	for _, pairCount := range []int{1, 2} {
 		next := f.NewCommittee(0, 4, chaintest.NewPairs(pairCount))
@@ -79,11 +77,11 @@ func TestLastPriceOfARelistedPairIsNotTakenFromBeforeTheCheckpoint(t *testing.T)
 	require.ErrorIs(t, err, ErrNotFound)
 }
 
-func TestRemovalOfABackupWithItsMarkerEndsTheGap(t *testing.T) {
+func TestRemovalOfABackupEndsTheGap(t *testing.T) {
 	t.Parallel()
 	f := newHandoverFixture(t)
 	f.restartFromCheckpoint(1)
-	backupPaths := []string{f.findFiles("rounds/*.rounds")[0], f.findFiles("rounds/checkpoint-*")[0]}
+	backupPaths := []string{f.findFiles("rounds/*.rounds")[0]}
 	f.restartFromCheckpoint(4)
 	for position, path := range backupPaths {
 		backupPaths[position] = filepath.Join(f.store.segments.directory, filepath.Base(path))
@@ -91,7 +89,7 @@ func TestRemovalOfABackupWithItsMarkerEndsTheGap(t *testing.T) {
 	}
 	f.reopen()
 	_, err := f.store.Round(5)
-	require.ErrorIs(t, err, ErrDamaged)
+	require.ErrorIs(t, err, ErrMissing)
 
 	for _, path := range backupPaths {
 		require.NoError(t, os.Remove(path))

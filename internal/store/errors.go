@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/pico-markets/oracle/internal/store/disk"
+	"github.com/pico-markets/oracle/internal/store/hashtree"
 )
 
 // The errors that the store's methods wrap.
@@ -23,8 +24,12 @@ var (
 	ErrDamaged = disk.ErrDamaged
 	// ErrDroppedTail means that damaged rounds follow the newest intact one.
 	ErrDroppedTail = errors.New("the newest stored rounds stay damaged")
-	// ErrStagingFull means that a repair would take the disk space that appends need. A shorter part of the run may fit.
-	ErrStagingFull = errors.New("too little disk space to stage more rounds")
+	// ErrLowDiskSpace means that a backfill would take the disk space that appends need.
+	ErrLowDiskSpace = errors.New("too little disk space to backfill more rounds")
+	// ErrMissing means that a read needs a round that JumpTo has skipped.
+	ErrMissing = errors.New("is in a gap of the stored rounds")
+	// ErrHistoryMissing means that the store lacks hashes of the history tree.
+	ErrHistoryMissing = hashtree.ErrMissing
 	// ErrDuplicate means that an appended round is already stored.
 	ErrDuplicate = errors.New("already stored")
 	// ErrConflict means that an appended round contradicts the stored chain.
@@ -33,8 +38,8 @@ var (
 	ErrFork = errors.New("fork")
 	// ErrBeforeFirstRound means that a time precedes the timestamp of the first round of the chain.
 	ErrBeforeFirstRound = errors.New("before the first round")
-	// ErrGap means that the parent of an appended round is not stored yet.
-	ErrGap = errors.New("parent is not stored")
+	// ErrGap means that the parent of an appended round, or the child of a backfilled one, is not stored yet.
+	ErrGap = errors.New("the adjacent round is not stored")
 )
 
 // errOtherNetwork is the ErrDamaged of an intact record with another network ID.
@@ -50,3 +55,20 @@ type SkippedError struct {
 func (e *SkippedError) Error() string {
 	return fmt.Sprintf("round %d was skipped, the next published round is %d", e.Round, e.NextRound)
 }
+
+// UnknownError reports a round that may have been certified before a restart, but whose certificate the chain lacks.
+type UnknownError struct {
+	Round uint64
+	// NextRound is the next round of the chain, or 0 if none is stored.
+	NextRound uint64
+}
+
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("round %d is unknown after a restart", e.Round)
+}
+
+// The kinds of ErrDamaged of an intact record.
+var (
+	errOtherBranch = fmt.Errorf("%w: its leaf names another header", ErrDamaged)
+	errUnlinked    = fmt.Errorf("%w: no hash links it to the newest stored round", ErrDamaged)
+)

@@ -29,7 +29,7 @@ type evidenceSet struct {
 func (s *Store) Evidence() []*chain.Evidence { return *s.evidence.sorted.Load() }
 
 // NeedsEvidence reports whether PutEvidence would store evidence. The store keeps one proof per member,
-// height and kind (commits or votes), the first 8 per member and committee, and the newest 4096 in all.
+// incarnation, height and kind (commits or votes), the first 8 per member and committee, and the newest 4096 in all.
 func (s *Store) NeedsEvidence(evidence *chain.Evidence) bool {
 	sorted, memberCount := s.Evidence(), 0
 	for _, stored := range sorted {
@@ -80,7 +80,7 @@ func (s *Store) loadEvidence() error {
 }
 
 func compareEvidence(a, b *chain.Evidence) int {
-	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Member, b.Member),
+	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Member, b.Member), cmp.Compare(a.Incarnation, b.Incarnation),
 		chain.CompareHashes(a.CommitteeHash, b.CommitteeHash), cmp.Compare(getEvidenceKind(a), getEvidenceKind(b)))
 }
 
@@ -93,5 +93,8 @@ func getEvidenceKind(evidence *chain.Evidence) string {
 
 func (s *Store) getEvidencePath(evidence *chain.Evidence) string {
 	name := fmt.Sprintf("%d-%d-%s-%s", evidence.Height, evidence.Member, getEvidenceKind(evidence), evidence.CommitteeHash)
+	if evidence.Incarnation != 0 {
+		name += fmt.Sprintf("-%d", evidence.Incarnation)
+	}
 	return filepath.Join(s.directory, evidenceDirectoryName, name)
 }

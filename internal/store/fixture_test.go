@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,8 +30,13 @@ type fixture struct {
 	store       *Store
 }
 
-func newFixture(t *testing.T) *fixture {
-	builder := chaintest.NewBuilder(4, 2, 1_000_000)
+func newFixture(t *testing.T) *fixture { return openFixture(t, chaintest.NewBuilder(4, 2, 1_000_000)) }
+
+func newFormat1Fixture(t *testing.T) *fixture {
+	return openFixture(t, chaintest.NewFormat1Builder(4, 2, 1_000_000))
+}
+
+func openFixture(t *testing.T, builder *chaintest.Builder) *fixture {
 	f := &fixture{
 		Builder: builder, t: t, directory: t.TempDir(), options: Options{
 			Genesis: builder.Tip.Genesis, Logger: slog.New(slog.DiscardHandler),
@@ -127,34 +133,31 @@ func (f *fixture) damageRound(index uint64) {
 	f.flipBit(f.store.segments.getPath(target), target.getOffset(index)+100)
 }
 
-// repairWith repairs the run that starts with rounds, which must complete it.
-func (f *fixture) repairWith(rounds []*chain.Round, committees ...*chain.Committee) error {
-	repair, err := f.store.StartRepair(rounds[0].Header.Height)
-	if err != nil {
-		return err
-	}
-	defer repair.Close()
-	isComplete, err := repair.AddRounds(rounds, committees...)
-	require.Equal(f.t, err == nil, isComplete)
-	return err
-}
-
 // restore does what a node does after a start: scrub, repair one round at a time, and catch up.
 func (f *fixture) restore() {
 	f.t.Helper()
-	require.NoError(f.t, f.store.scrubHistory(context.Background()))
-	for heights := f.store.DamagedHeights(); len(heights) > 0; heights = f.store.DamagedHeights() {
-		repair, err := f.store.StartRepair(heights[0])
-		require.NoError(f.t, err)
-		for isComplete := false; !isComplete; {
-			round := f.rounds[repair.GetNextHeight()/2-1]
-			isComplete, err = repair.AddRounds([]*chain.Round{round}, f.Committees[round.Header.NextCommitteeHash], f.Tip.Committee)
-			require.NoError(f.t, err)
+	for {
+		require.NoError(f.t, f.store.scrubHistory(context.Background()))
+		runs := f.store.listDamagedRuns()
+		if len(runs) == 0 {
+			break
 		}
-		repair.Close()
+		lastIndex := runs[len(runs)-1].Last
+		require.NoError(f.t, f.store.Backfill(f.rounds[lastIndex-1:lastIndex], slices.Collect(maps.Values(f.Committees))...))
 	}
 	f.putCommittees()
 	require.NoError(f.t, f.store.Append(f.rounds[f.store.LatestHeight()/2:]...))
+}
+
+// openWithoutFiles is openWithoutScrub after the loss of the files that match patterns.
+func (f *fixture) openWithoutFiles(patterns ...string) {
+	require.NoError(f.t, f.store.Close())
+	for _, pattern := range patterns {
+		for _, path := range f.findFiles(pattern) {
+			require.NoError(f.t, os.Remove(path))
+		}
+	}
+	f.openWithoutScrub()
 }
 
 func (f *fixture) requireAllRounds() {
@@ -177,13 +180,15 @@ func (f *fixture) requireLastPriced(pair string, height, expectedRound uint64) {
 // roundGenerator links unsigned rounds, which Append accepts. The first pair's price encodes the
 // round number, and the last pair has a price only in the first round.
 type roundGenerator struct {
-	template *chain.Round
-	parent   *chain.Header
+	template   *chain.Round
+	parent     *chain.Header
+	frontier   chain.Frontier
+	firstRound uint64
 }
 
 func newRoundGenerator(builder *chaintest.Builder) *roundGenerator {
 	template, _ := builder.Extend(chaintest.Options{})
-	return &roundGenerator{template, builder.Tip.Genesis.Header()}
+	return &roundGenerator{template: template, parent: builder.Tip.Genesis.Header()}
 }
 
 func (g *roundGenerator) generateRound(skippedCount uint64) *chain.Round {
@@ -192,8 +197,18 @@ func (g *roundGenerator) generateRound(skippedCount uint64) *chain.Round {
 	round.Header.PreviousRound, round.Header.PreviousHash = g.parent.Round, g.parent.Hash()
 	round.Results = slices.Clone(round.Results)
 	round.Results[0].Price = chain.Price(round.Header.Round)
+	var unpriced chain.Result
+	if round.Header.FormatVersion != chain.Format1 {
+		round.Results[0].Estimate, unpriced = round.Results[0].Price, chain.Result{Reason: chain.NoSources, LastPricedRound: g.firstRound}
+		if g.parent.Height > 0 {
+			g.frontier = g.frontier.Append(g.parent.HistorySize(), round.Header.ParentLeaf())
+		}
+		round.Frontier, round.Header.HistoryRoot = g.frontier, g.frontier.Root()
+	}
 	if g.parent.Height > 0 {
-		round.Results[len(round.Results)-1] = chain.Result{}
+		round.Results[len(round.Results)-1] = unpriced
+	} else {
+		g.firstRound = round.Header.Round
 	}
 	g.parent = &round.Header
 	return &round

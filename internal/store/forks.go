@@ -66,8 +66,11 @@ func (s *Store) RecordFork(other *chain.Round) error {
 	if err != nil {
 		return err
 	}
-	if chain.CheckSameChain(&sameRound.Header, header) == nil {
+	if chain.CheckSameChain(&sameRound.Header, header) == nil || isDroppedBy(other, sameRound) {
 		return nil
+	}
+	if isDroppedBy(sameRound, other) {
+		return fmt.Errorf("round %d follows a restart, and %w", header.Round, ErrConflict)
 	}
 	// A branch that skipped the round of a handover keeps the old committee at that height.
 	stored := sameRound
@@ -121,7 +124,7 @@ func (s *Store) findUnexpiredCommittee(hash chain.Hash) (*chain.Committee, error
 // findOldestUnexpiredCommittee returns the oldest committee that the readable data proves to be unexpired.
 func (s *Store) findOldestUnexpiredCommittee() chain.Hash {
 	cutoffMs := s.getExpiryCutoffMs()
-	if atCutoff, err := s.RoundAtTime(cutoffMs); err == nil {
+	if atCutoff, err := s.RoundAtOrBeforeTime(cutoffMs); err == nil {
 		return atCutoff.Header.NextCommitteeHash
 	}
 	first, err := s.RoundAtHeight(s.FirstHeight())
@@ -159,10 +162,10 @@ func (s *Store) findForkCommittee(stored *chain.Round, header *chain.Header) (*c
 // checkKeysUnexpired fails if a committee that was active at activeAtMs retired more than chain.MaxRetirementAge ago.
 func (s *Store) checkKeysUnexpired(committeeHash chain.Hash, activeAtMs int64) error {
 	cutoffMs := s.getExpiryCutoffMs()
-	if activeAtMs >= cutoffMs {
+	if activeAtMs >= cutoffMs || committeeHash == s.LatestHeader().NextCommitteeHash {
 		return nil
 	}
-	atCutoff, err := s.RoundAtTime(cutoffMs)
+	atCutoff, err := s.RoundAtOrBeforeTime(cutoffMs)
 	if err != nil {
 		return err
 	}
@@ -176,7 +179,7 @@ func (s *Store) checkKeysUnexpired(committeeHash chain.Hash, activeAtMs int64) e
 func (s *Store) saveFork(stored, conflicting *chain.Round) error {
 	fork := &ForkError{chain.NewCertifiedHeader(stored), chain.NewCertifiedHeader(conflicting)}
 	path := s.getForkPath(&conflicting.Header)
-	if s.isForkResolved(&conflicting.Header) {
+	if isSeparatedByRestart(stored, conflicting) || s.isForkResolved(&conflicting.Header) {
 		return nil
 	}
 	s.forks.writeMutex.Lock()
@@ -212,9 +215,7 @@ func (s *Store) isForkResolved(conflicting *chain.Header) bool {
 func (s *Store) wakeReaders() {
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
-	next := *s.tip.Load()
-	next.replaced = make(chan struct{})
-	close(s.tip.Swap(&next).replaced)
+	s.publishTip(*s.tip.Load())
 }
 
 // loadForks fails on a damaged file, because skipping it would clear the alarm.

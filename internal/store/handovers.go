@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,11 +12,13 @@ import (
 	"github.com/pico-markets/oracle/chain"
 )
 
-// handoverSet holds the handovers that precede the store's checkpoint, by their next committee. With them, a
+// handoverSet holds the handovers that are in the store's gaps, by their next committee. With them, a
 // node that started at a checkpoint proves its committees to audit bundles and to clients with an older root of trust.
 type handoverSet struct {
 	mutex           sync.Mutex
 	byNextCommittee map[chain.Hash]*chain.CertifiedHeader
+	// previousHashes caches the previous_hash of committees of the chain, by their hash.
+	previousHashes sync.Map
 }
 
 // ListHandoversBefore returns, in order, the consecutive handovers from PutHandover that lead to a committee.
@@ -30,40 +33,117 @@ func (s *Store) ListHandoversBefore(committeeHash chain.Hash) (handovers []chain
 	return handovers
 }
 
-// FindCommitteeWithoutHandover returns the newest committee, up to that of the first stored round, whose
-// activating handover or predecessor the store lacks. It returns nil if they reach back to genesis.
+// FindCommitteeWithoutHandover returns the newest committee whose activating handover is in a gap, and for which the
+// store lacks that handover or the predecessor. It returns nil if there is none.
 func (s *Store) FindCommitteeWithoutHandover() (*chain.Committee, error) {
-	first, err := s.RoundAtHeight(s.FirstHeight())
-	if err != nil {
-		return nil, err
+	current := s.tip.Load()
+	if current.record == nil {
+		return nil, ErrNotPublished
 	}
-	committee, err := s.Committee(first.Header.CommitteeHash)
-	if err != nil {
-		return nil, err
-	}
-	for range s.ListHandoversBefore(committee.Hash()) {
-		previous, err := s.Committee(committee.PreviousHash)
+	for _, skipped := range slices.Backward(current.gaps) {
+		firstHash := s.options.Genesis.Committee.Hash()
+		if skipped.First > 1 {
+			before, err := s.getRecord(current, skipped.First-1)
+			if err != nil {
+				return nil, err
+			}
+			firstHash = before.round.Header.NextCommitteeHash
+		}
+		after, err := s.getRecord(current, skipped.Last+1)
 		if err != nil {
+			return nil, err
+		}
+		committee, err := s.Committee(after.round.Header.CommitteeHash)
+		if err != nil {
+			return nil, err
+		}
+		for committee.Hash() != firstHash {
+			previous, _ := s.Committee(committee.PreviousHash)
+			if previous == nil || s.handovers.get(committee.Hash()) == nil {
+				return committee, nil
+			}
+			committee = previous
+		}
+	}
+	return nil, nil
+}
+
+func (h *handoverSet) get(nextHash chain.Hash) *chain.CertifiedHeader {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.byNextCommittee[nextHash]
+}
+
+// ListHandovers returns up to limit consecutive handovers, from the one that ends the term of a committee. The list ends early
+// at one that the store lacks. If that is the first, it returns an error: ErrNotFound if the committee has never been active.
+func (s *Store) ListHandovers(committeeHash chain.Hash, limit int) (handovers []chain.CertifiedHeader, _ error) {
+	current := s.tip.Load()
+	var successors []chain.Hash
+	for hash := current.header.NextCommitteeHash; hash != committeeHash; {
+		if hash == s.options.Genesis.Committee.Hash() {
+			return nil, fmt.Errorf("the term of committee %s: %w", committeeHash, ErrNotFound)
+		}
+		previousHash, err := s.getPreviousCommitteeHash(hash)
+		if err != nil {
+			return nil, err
+		}
+		successors, hash = append(successors, hash), previousHash
+	}
+	for ; len(successors) > 0 && len(handovers) < limit; successors = successors[:len(successors)-1] {
+		handover, err := s.findHandover(current, successors)
+		if err != nil && len(handovers) == 0 {
+			return nil, fmt.Errorf("the handover of committee %s: %w", committeeHash, err)
+		}
+		if handover == nil {
 			break
 		}
-		committee = previous
+		handovers = append(handovers, *handover)
 	}
-	if committee.Hash() == s.options.Genesis.Committee.Hash() {
-		return nil, nil
+	return handovers, nil
+}
+
+// getPreviousCommitteeHash reads a committee of the chain at most once, so that a request for an invented hash costs little.
+func (s *Store) getPreviousCommitteeHash(hash chain.Hash) (chain.Hash, error) {
+	if previousHash, isKnown := s.handovers.previousHashes.Load(hash); isKnown {
+		return previousHash.(chain.Hash), nil
 	}
-	return committee, nil
+	committee, err := s.Committee(hash)
+	if errors.Is(err, ErrNotFound) {
+		err = fmt.Errorf("committee %s %w", hash, ErrMissing)
+	}
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	s.handovers.previousHashes.Store(hash, committee.PreviousHash)
+	return committee.PreviousHash, nil
+}
+
+// findHandover returns the handover to the last of committees, which lists them from the active one backwards.
+func (s *Store) findHandover(current *tip, committees []chain.Hash) (*chain.CertifiedHeader, error) {
+	nextHash := committees[len(committees)-1]
+	round, err := s.findFirstRound(current, func(header *chain.Header) bool { return slices.Contains(committees, header.NextCommitteeHash) })
+	if err == nil && round.Header.IsHandover() && round.Header.NextCommitteeHash == nextHash {
+		return new(chain.NewCertifiedHeader(round)), nil
+	}
+	if handover := s.handovers.get(nextHash); handover != nil {
+		return handover, nil
+	}
+	return nil, cmp.Or(err, ErrMissing)
 }
 
 // PutHandover verifies and durably stores the untrusted handover from previous to the stored committee next.
 // next names previous by hash, so retired keys cannot introduce a committee.
 func (s *Store) PutHandover(handover *chain.CertifiedHeader, previous, next *chain.Committee) error {
-	if previous.Hash() != next.PreviousHash || handover.NextCommitteeHash != next.Hash() || handover.Round >= s.FirstRound() {
+	if previous.Hash() != next.PreviousHash || handover.NextCommitteeHash != next.Hash() || s.tip.Load().findGap(handover.Height/2) < 0 {
 		return fmt.Errorf("round %d is not the handover from committee %s to %s", handover.Round, next.PreviousHash, next.Hash())
 	}
-	if err := errors.Join(handover.CheckHash(), handover.Verify(s.LatestHeader().NetworkID, previous, &handover.Certificate)); err != nil {
+	if err := errors.Join(handover.CheckHash(), handover.VerifyLink(s.segments.networkID, previous, &handover.Certificate)); err != nil {
 		return fmt.Errorf("handover in round %d: %w", handover.Round, err)
 	}
 
+	if errors.Is(s.checkLeaf(&handover.Header), errOtherBranch) {
+		return fmt.Errorf("the handover in round %d %w", handover.Round, ErrConflict)
+	}
 	if err := s.PutCommittee(previous); err != nil {
 		return err
 	}

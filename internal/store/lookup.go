@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"sort"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -26,7 +26,7 @@ func (s *Store) Latest() *chain.Round {
 	return nil
 }
 
-// Changed returns a channel that the next Append or fork closes. Call it before reading the store, so that no round is missed.
+// Changed returns a channel that the next change of the chain, or a fork, closes. Call it before reading the store.
 func (s *Store) Changed() <-chan struct{} { return s.tip.Load().replaced }
 
 // WaitForHeight returns once the round at height is visible, or with the error of ctx.
@@ -41,7 +41,7 @@ func (s *Store) WaitForHeight(ctx context.Context, height uint64) error {
 	return nil
 }
 
-// RoundAtHeight returns the round at an even height, or ErrNotPublished, ErrPruned or ErrDamaged.
+// RoundAtHeight returns the round at an even height, or ErrNotPublished, ErrPruned, ErrMissing or ErrDamaged.
 func (s *Store) RoundAtHeight(height uint64) (*chain.Round, error) {
 	if height == 0 || height%2 != 0 {
 		return nil, fmt.Errorf("round at height %d: %w, rounds have positive even heights", height, ErrNotFound)
@@ -53,19 +53,24 @@ func (s *Store) RoundAtHeight(height uint64) (*chain.Round, error) {
 	return stored.round, nil
 }
 
-// Round returns the round with a number, or *SkippedError, ErrNotPublished, ErrPruned or ErrDamaged.
+// Round returns the round with a number, or *SkippedError, *UnknownError, ErrNotPublished, ErrPruned, ErrMissing or ErrDamaged.
 func (s *Store) Round(number uint64) (*chain.Round, error) {
 	if number == 0 {
 		return nil, fmt.Errorf("round 0: %w, rounds count from 1", ErrNotPublished)
 	}
 	round, err := s.RoundAtOrAfter(number)
-	if err == nil && round.Header.Round != number {
+	switch {
+	case err != nil:
+		return nil, err
+	case round.Header.IsUnknown(number):
+		return nil, &UnknownError{number, round.Header.Round}
+	case round.Header.Round != number:
 		return nil, &SkippedError{number, round.Header.Round}
 	}
-	return round, err
+	return s.requireCertified(round)
 }
 
-// RoundAtOrAfter returns the first published round from number on, or ErrNotPublished, ErrPruned or ErrDamaged.
+// RoundAtOrAfter returns the first published round from number on, or ErrNotPublished, ErrPruned, ErrMissing or ErrDamaged.
 func (s *Store) RoundAtOrAfter(number uint64) (*chain.Round, error) {
 	current, number := s.tip.Load(), max(number, 1)
 	if number > current.header.Round {
@@ -73,9 +78,10 @@ func (s *Store) RoundAtOrAfter(number uint64) (*chain.Round, error) {
 	}
 	// Round numbers grow at least as fast as indexes, so each probe bounds the index from both
 	// sides. Without skipped rounds the first interval has one element.
-	latestIndex := current.header.Height / 2
-	low := max(current.checkpoint.firstIndex(), latestIndex-min(latestIndex, current.header.Round-number))
-	high := min(latestIndex, number)
+	position := sort.Search(len(current.gaps), func(i int) bool { return current.gaps[i].LastRound >= number })
+	latestIndex, stored := current.index(), current.getStoredRange(position)
+	low := max(stored.First, latestIndex-min(latestIndex, current.header.Round-number))
+	high := min(stored.Last, number)
 	for probeCount := 0; low <= high; probeCount++ {
 		candidates := []uint64{low + (high-low)/2, high, low}
 		if probeCount < boundaryProbeCount {
@@ -95,19 +101,38 @@ func (s *Store) RoundAtOrAfter(number uint64) (*chain.Round, error) {
 			low, high = max(low, index-1-min(index-1, header.PreviousRound-number)), index-1
 		}
 	}
-	return nil, fmt.Errorf("round %d %w", number, ErrBeforeCheckpoint)
+	if position == len(current.gaps) {
+		return nil, fmt.Errorf("round %d: %w, the chain was truncated during the read", number, ErrNotPublished)
+	}
+	return nil, fmt.Errorf("round %d %w", number, current.gaps[position].getError())
 }
 
-// RoundAtTime returns the newest stored round whose timestamp is at most timeMs, or
-// ErrBeforeFirstRound, ErrNotPublished (in an empty store), ErrPruned or ErrDamaged.
-func (s *Store) RoundAtTime(timeMs int64) (*chain.Round, error) {
+// RoundAtOrBeforeTime returns the newest stored round whose timestamp is at most timeMs, or
+// ErrBeforeFirstRound, ErrNotPublished (in an empty store), ErrPruned, ErrMissing or ErrDamaged.
+func (s *Store) RoundAtOrBeforeTime(timeMs int64) (*chain.Round, error) {
 	current := s.tip.Load()
 	if current.record == nil {
 		return nil, fmt.Errorf("round at time %d: %w", timeMs, ErrNotPublished)
 	}
+	for position := len(current.gaps); position >= 0; position-- {
+		stored := current.getStoredRange(position)
+		found, err := s.searchTime(current, stored, timeMs)
+		isBeforeGap := found != nil && found.Header.Height == 2*stored.Last && found.Header.TimestampMs < timeMs
+		if position < len(current.gaps) && (isBeforeGap || stored.isEmpty()) {
+			return nil, fmt.Errorf("time %d %w", timeMs, current.gaps[position].getError())
+		}
+		if found != nil || err != nil {
+			return found, err
+		}
+	}
+	return nil, fmt.Errorf("time %d is %w", timeMs, ErrBeforeFirstRound)
+}
+
+// searchTime returns the newest round of stored whose timestamp is at most timeMs, or nil.
+func (s *Store) searchTime(current *tip, stored indexRange, timeMs int64) (*chain.Round, error) {
 	// Timestamps increase strictly and are close to the sample times, so the search gallops from
 	// the scheduled round, and bisects once it has passed the time.
-	low, high := current.checkpoint.firstIndex(), current.record.index()
+	low, high := stored.First, stored.Last
 	next, step := high, uint64(1)
 	if scheduled, err := s.RoundAtOrAfter(s.options.Genesis.RoundAt(timeMs)); err == nil {
 		next = scheduled.Header.Height / 2
@@ -127,18 +152,11 @@ func (s *Store) RoundAtTime(timeMs int64) (*chain.Round, error) {
 			high, next = index-1, index-min(index, step)
 		}
 	}
-	switch {
-	case found != nil:
-		return found, nil
-	case current.checkpoint.firstIndex() > 1:
-		return nil, fmt.Errorf("time %d %w", timeMs, ErrBeforeCheckpoint)
-	}
-	return nil, fmt.Errorf("time %d is %w", timeMs, ErrBeforeFirstRound)
+	return found, nil
 }
 
-// LastPriced returns the newest round up to the stored one at height in which a normalized pair has a
-// price, usually in two reads. It returns ErrNotFound if the pair is not listed at height, or has had no
-// price since it was last listed or since the store's checkpoint.
+// LastPriced returns the newest round up to the stored one at height in which a normalized pair has a price, usually in two reads.
+// The error is ErrNotFound if the pair is not listed at height or has had no price in that listing, or one of those of Round.
 func (s *Store) LastPriced(pair string, height uint64) (*chain.Round, error) {
 	for index := height / 2; ; {
 		stored, err := s.getRecord(s.tip.Load(), index)
@@ -146,46 +164,27 @@ func (s *Store) LastPriced(pair string, height uint64) (*chain.Round, error) {
 			return nil, err
 		}
 		committee, err := s.getResultCommittee(stored.round)
-		if err != nil {
+		if isLost(err) {
+			return nil, fmt.Errorf("the committee at height %d: %w", 2*index, ErrDamaged)
+		} else if err != nil {
 			return nil, err
 		}
 		index = 0
-		if pairIndex := committee.FindPair(pair); pairIndex >= 0 {
-			if index = stored.lastPriced[pairIndex]; index == 0 {
-				index, err = s.findIndexBeforeCheckpoint(pair, stored.index(), committee)
+		switch pairIndex := committee.FindPair(pair); {
+		case pairIndex < 0:
+		case stored.round.Results[pairIndex].IsPriced():
+			return s.requireCertified(stored.round)
+		case stored.round.Results[pairIndex].LastPricedRound != 0:
+			return s.Round(stored.round.Results[pairIndex].LastPricedRound)
+		case stored.round.Header.FormatVersion == chain.Format1:
+			if index, err = s.findFormat1PriceIndex(stored, committee, pairIndex); err != nil {
+				return nil, err
 			}
-		}
-		if err != nil {
-			return nil, err
 		}
 		if index == 0 {
 			return nil, fmt.Errorf("price of %.50q up to round %d: %w", pair, stored.round.Header.Round, ErrNotFound)
 		}
-		if index >= stored.index() {
-			return stored.round, nil
-		}
 	}
-}
-
-// findIndexBeforeCheckpoint returns where the search for a price continues if the record at index, of committee, knows none.
-// It returns 0 unless the listing of pair reaches back to one of laterCheckpoints.
-func (s *Store) findIndexBeforeCheckpoint(pair string, index uint64, committee *chain.Committee) (uint64, error) {
-	for _, later := range slices.Backward(s.laterCheckpoints) {
-		if later.index > index {
-			continue
-		}
-		first, err := s.getRecord(s.tip.Load(), later.index)
-		for err == nil && committee.FindPair(pair) >= 0 {
-			if committee.Hash() == first.round.Header.CommitteeHash {
-				return later.index - 1, nil
-			}
-			if committee, err = s.Committee(committee.PreviousHash); isLost(err) {
-				err = fmt.Errorf("a committee before height %d: %w", 2*index, ErrDamaged)
-			}
-		}
-		return 0, err
-	}
-	return 0, nil
 }
 
 func (s *Store) getFirstIntactRecord(current *tip, indexes []uint64) (stored *record, err error) {
@@ -198,23 +197,68 @@ func (s *Store) getFirstIntactRecord(current *tip, indexes []uint64) (stored *re
 	return stored, err
 }
 
+// getRecord is readCheckedRecord that reports damage.
 func (s *Store) getRecord(current *tip, index uint64) (*record, error) {
-	switch {
-	case index > current.header.Height/2:
-		return nil, fmt.Errorf("round at height %d: %w, the newest has height %d", 2*index, ErrNotPublished, current.header.Height)
-	case index < current.checkpoint.firstIndex():
-		return nil, fmt.Errorf("round at height %d %w", 2*index, ErrBeforeCheckpoint)
-	case index == current.record.index():
-		return current.record, nil
-	}
-	return s.readRecord(index)
-}
-
-// readRecord reads from disk and reports damage.
-func (s *Store) readRecord(index uint64) (*record, error) {
-	stored, err := s.segments.readRecord(index)
-	if errors.Is(err, ErrDamaged) {
+	stored, err := s.readCheckedRecord(current, index)
+	if isRecordDamage(err) {
 		s.reportDamage(index, err)
 	}
 	return stored, err
+}
+
+// readCheckedRecord returns the record at index only if its leaf shows that it is in the chain.
+func (s *Store) readCheckedRecord(current *tip, index uint64) (*record, error) {
+	stored, err := s.readUncheckedRecord(current, index)
+	if err != nil || stored == current.record {
+		return stored, err
+	}
+	err = s.reportTreeError(s.checkLeaf(&stored.round.Header))
+	if current.header.FormatVersion == chain.Format1 {
+		err = s.applyFormat1LinkRule(index, err)
+	}
+	if errors.Is(err, ErrHistoryMissing) {
+		err = errUnlinked
+	}
+	if err != nil {
+		return nil, fmt.Errorf("round at height %d: %w", 2*index, err)
+	}
+	return stored, nil
+}
+
+func (s *Store) readUncheckedRecord(current *tip, index uint64) (*record, error) {
+	switch position := current.findGap(index); {
+	case index == 0 || index > current.index():
+		return nil, fmt.Errorf("round at height %d: %w, the newest has height %d", 2*index, ErrNotPublished, current.header.Height)
+	case position >= 0:
+		return nil, fmt.Errorf("round at height %d %w", 2*index, current.gaps[position].getError())
+	case index == current.index():
+		return current.record, nil
+	}
+	stored, err := s.segments.readRecord(index)
+	if err != nil {
+		return nil, err
+	}
+	return s.applyCertificate(stored), nil
+}
+
+// findFirstRound returns the oldest stored round that satisfies isReached, which must then hold for all later rounds too.
+// The chain's oldest such round can be in a gap before it. It returns ErrNotPublished if there is none.
+func (s *Store) findFirstRound(current *tip, isReached func(*chain.Header) bool) (found *chain.Round, _ error) {
+	for position := range len(current.gaps) + 1 {
+		for open := current.getStoredRange(position); !open.isEmpty(); {
+			probe, err := s.getFirstIntactRecord(current, []uint64{(open.First + open.Last) / 2, open.Last, open.First})
+			switch {
+			case err != nil:
+				return nil, err
+			case isReached(&probe.round.Header):
+				found, open.Last = probe.round, probe.index()-1
+			default:
+				open.First = probe.index() + 1
+			}
+		}
+		if found != nil {
+			return found, nil
+		}
+	}
+	return nil, ErrNotPublished
 }

@@ -68,7 +68,7 @@ func TestARunOfDamageIsSearchedOnce(t *testing.T) {
 	}
 	require.Equal(t, []uint64{4}, f.store.DamagedHeights())
 	require.Equal(t, []indexRange{{2, 7}}, f.store.damage.list())
-	require.NoError(t, f.repairWith(f.rounds[1:7]))
+	require.NoError(t, f.store.Backfill(f.rounds[1:7]))
 	require.Empty(t, f.store.DamagedHeights())
 	f.requireAllRounds()
 }

@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// writeBatchSize bounds the copied records in memory.
+const writeBatchSize = 256
+
 // iterateHiddenRecords yields the descendants of newest in the files that precede its own. A backup that is copied beside the
 // file of a checkpoint can reach further than that file. Only the hash link tells such records from those of a dropped branch.
 func (s *segmentSet) iterateHiddenRecords(newest *record) iter.Seq[*record] {
@@ -35,7 +38,7 @@ func (s *segmentSet) adoptHiddenRecords(newest *record, endIndex uint64) (*recor
 			break
 		}
 		newest, batch = hidden, append(batch, hidden)
-		if len(batch) < commitBatchSize {
+		if len(batch) < writeBatchSize {
 			continue
 		}
 		if err := s.writeRecords(batch); err != nil {

@@ -29,8 +29,8 @@ func TestRepairOfAPrefixHidesNoRepairedSuffix(t *testing.T) {
 	require.NoError(t, f.store.FindDamage(t.Context()))
 
 	suffixPosition := segments[2].firstIndex
-	require.NoError(t, f.repairSuffix(f.rounds[suffixPosition:]))
-	require.NoError(t, f.repairWith(f.rounds[segments[1].firstIndex-1:suffixPosition]))
+	require.NoError(t, f.store.Backfill(f.rounds[suffixPosition:]))
+	require.NoError(t, f.store.Backfill(f.rounds[segments[1].firstIndex-1:suffixPosition]))
 	f.reopen()
 	f.requireAllRounds()
 }

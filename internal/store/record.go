@@ -2,16 +2,24 @@ package store
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
+const (
+	// minFrontierCapacity keeps the first 65,536 rounds of a committee in one file.
+	minFrontierCapacity = 16
+	// restartFieldBytes is the size of the incarnation in the certificate of a restart.
+	restartFieldBytes = 8
+)
+
 // record is a round as stored. Its index is Height/2, which counts the published rounds from 1.
 type record struct {
 	round *chain.Round
-	// lastPriced holds, per pair, the index of the newest round up to this one that priced it, or 0.
+	// lastPriced holds, per pair of a format 1 round, the index of the newest round up to this one that priced it, or 0.
 	// After a repair without the parent, it can be a later index, at which the search continues.
 	lastPriced []uint64
 }
@@ -20,6 +28,9 @@ func (r *record) index() uint64 { return r.round.Header.Height / 2 }
 
 // newRecord derives the record of round from that of its parent, which is nil for the first stored round.
 func (s *Store) newRecord(parent *record, round *chain.Round) (*record, error) {
+	if round.Header.FormatVersion != chain.Format1 {
+		return &record{round: round}, nil
+	}
 	r := &record{round, make([]uint64, len(round.Results))}
 	if parent != nil {
 		if err := s.inheritLastPriced(r, parent); err != nil {
@@ -29,14 +40,14 @@ func (s *Store) newRecord(parent *record, round *chain.Round) (*record, error) {
 	for pair, result := range round.Results {
 		if result.IsPriced() {
 			r.lastPriced[pair] = r.index()
-		} else if round.Header.FormatVersion == chain.Format1 && result != (chain.Result{}) {
+		} else if result != (chain.Result{}) {
 			return nil, fmt.Errorf("result %d of round %d has no price and is not zero: %+v", pair, round.Header.Round, result)
 		}
 	}
 	return r, nil
 }
 
-// newParentStub replaces the damaged parent of round in newRecord. It refers each search for a price to that parent.
+// newParentStub replaces the missing parent of round in newRecord. It refers each search for a price to that parent.
 func newParentStub(round *chain.Round) *record {
 	return &record{round, slices.Repeat([]uint64{round.Header.Height/2 - 1}, len(round.Results))}
 }
@@ -76,9 +87,12 @@ func (s *Store) getResultCommittee(round *chain.Round) (*chain.Committee, error)
 func (r *record) encode() []byte {
 	stored := *r.round
 	if stored.Header.FormatVersion != chain.Format1 {
-		stored.Frontier = make(chain.Frontier, chain.MaxFrontierLength)
-		copy(stored.Frontier, r.round.Frontier)
-		return disk.AppendFrame(nil, stored.Encode())
+		// The padding leaves room for the certificate of a restart, and for the longest frontier below the next power of two.
+		paddingSize := hashBytes * (max(minFrontierCapacity, bits.Len64(stored.Header.HistorySize())) - len(stored.Frontier))
+		if stored.IsCertified() {
+			paddingSize += restartFieldBytes
+		}
+		return append(disk.AppendFrame(nil, stored.Encode()), make([]byte, max(0, paddingSize))...)
 	}
 	stored.Results = slices.Clone(stored.Results)
 	for pair := range stored.Results {
@@ -101,14 +115,13 @@ func decodeRecord(frame []byte, index uint64) (*record, error) {
 	if round.Header.Height != 2*index {
 		return nil, fmt.Errorf("%w: record has height %d", ErrDamaged, round.Header.Height)
 	}
-	round.Frontier = append(chain.Frontier(nil), slices.DeleteFunc(round.Frontier, chain.Hash.IsZero)...)
+	if round.Header.FormatVersion != chain.Format1 {
+		return &record{round: round}, nil
+	}
 	r := &record{round, make([]uint64, len(round.Results))}
 	for pair := range round.Results {
 		if result := &round.Results[pair]; result.IsPriced() {
 			r.lastPriced[pair] = index
-		} else if result.LastPricedRound != 0 {
-			// Skipped rounds make this an upper bound.
-			r.lastPriced[pair] = min(index-1, result.LastPricedRound)
 		} else {
 			r.lastPriced[pair], result.CountedWeight = result.CountedWeight, 0
 		}

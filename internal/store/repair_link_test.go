@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 func TestRepairRejectsARoundThatItsStoredChildDoesNotName(t *testing.T) {
@@ -31,12 +29,12 @@ func TestRepairRejectsARoundThatItsStoredChildDoesNotName(t *testing.T) {
 	require.ErrorIs(t, f.store.RecordFork(forged), ErrConflict)
 
 	f.damageRound(2)
-	assert.Error(t, f.repairWith([]*chain.Round{forged}), "round 3 is intact, and has another previous_hash")
+	assert.Error(t, f.store.Backfill([]*chain.Round{forged}), "round 3 is intact, and has another previous_hash")
 	require.NoError(t, f.store.scrubHistory(context.Background()))
 	assert.Empty(t, f.store.Forks())
 }
 
-func TestStagedRoundsAreServedOnlyOnceTheyLink(t *testing.T) {
+func TestBackfilledRoundsAreStoredOnlyOnceTheyLink(t *testing.T) {
 	t.Parallel()
 	f, branch := newFixture(t), newFixture(t)
 	f.appendRounds(make([]chaintest.Options, 5)...)
@@ -48,39 +46,26 @@ func TestStagedRoundsAreServedOnlyOnceTheyLink(t *testing.T) {
 		f.damageRound(2 + index)
 	}
 
-	repair, err := f.store.StartRepair(4)
-	require.NoError(t, err)
-	isComplete, err := repair.AddRounds(branch.rounds[1:3])
-	require.NoError(t, err)
-	require.False(t, isComplete)
+	for _, forged := range [][]*chain.Round{branch.rounds[1:3], branch.rounds[1:], {branch.rounds[2], f.rounds[3]}} {
+		require.ErrorIs(t, f.store.Backfill(forged), ErrConflict)
+		f.requireNoWrongAnswer()
+	}
+	f.openWithoutFiles(historyTreeName)
+	require.ErrorIs(t, f.store.Backfill(branch.rounds[1:3]), ErrGap)
 	f.requireNoWrongAnswer()
-	_, err = repair.AddRounds(branch.rounds[3:])
-	require.ErrorIs(t, err, ErrConflict)
-	f.requireNoWrongAnswer()
-
-	// A crash leaves the staged rounds behind.
-	f.reopen()
-	leftovers, err := os.ReadDir(f.store.files.temporaryDirectory)
-	require.NoError(t, err)
-	require.Empty(t, leftovers)
 	f.restore()
 	f.requireAllRounds()
 }
 
-func TestRunThatExceedsACommitBatchIsRepaired(t *testing.T) {
+func TestDeletedFileIsRepairedInBatches(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.rounds = f.ExtendWithoutTranscripts(commitBatchSize + 50)
+	f.rounds = f.ExtendWithoutTranscripts(writeBatchSize + 50)
 	require.NoError(t, f.store.Append(f.rounds...))
 	require.NoError(t, os.Remove(f.findFiles("rounds/*.rounds")[0]))
 
-	repair, err := f.store.StartRepair(2)
-	require.NoError(t, err)
-	defer repair.Close()
-	for batch := range slices.Chunk(f.rounds, 100) {
-		isComplete, err := repair.AddRounds(batch)
-		require.NoError(t, err)
-		require.Equal(t, len(batch) < 100, isComplete)
+	for _, batch := range slices.Backward(slices.Collect(slices.Chunk(f.rounds, 100))) {
+		require.NoError(t, f.store.Backfill(batch))
 	}
 	f.reopen()
 	f.requireAllRounds()
@@ -124,7 +109,7 @@ func TestStoredRoundOfExpiredKeysThatItsChildDoesNotNameIsReplaced(t *testing.T)
 		assert.Empty(t, f.store.Forks(), name)
 		_, err = f.store.Round(2)
 		assert.ErrorIs(t, err, ErrDamaged, name)
-		require.NoError(t, f.repairWith(f.rounds[:2]), name)
+		require.NoError(t, f.store.Backfill(f.rounds[:2]), name)
 		f.requireAllRounds()
 	}
 }
@@ -156,7 +141,7 @@ func TestStoredRunOfExpiredKeysIsReplaced(t *testing.T) {
 	f := newForgedRunFixture(t)
 	require.NoError(t, f.store.scrubHistory(t.Context()))
 	f.requireNoWrongAnswer()
-	require.NoError(t, f.repairSuffix(f.rounds[2:4]))
+	require.NoError(t, f.store.Backfill(f.rounds[2:4]))
 	f.requireNoWrongAnswer()
 	f.restore()
 	f.requireAllRounds()
@@ -167,28 +152,26 @@ func TestForgedRunIsNotServedAfterAStart(t *testing.T) {
 	t.Parallel()
 	f := newForgedRunFixture(t)
 	for range 2 {
-		f.openWithoutScrub()
+		f.openWithoutFiles(historyTreeName)
 		_, err := f.store.Round(3)
 		require.ErrorIs(t, err, ErrDamaged)
-		require.NoFileExists(t, f.store.getLinkRecordPath())
 	}
 	f.restore()
 	f.openWithoutScrub()
 	f.requireAllRounds()
-	require.FileExists(t, f.store.getLinkRecordPath())
 }
 
-func TestStartReadsAllRoundsOnlyWithoutALinkRecord(t *testing.T) {
+func TestStartReadsAllRoundsOnlyWithoutAHistoryTree(t *testing.T) {
 	t.Parallel()
 	f := newHandoverFixture(t)
 	firstPath, readCount := f.findFiles("rounds/*.rounds")[0], 0
 	f.options.readAt = func(file *os.File, buffer []byte, offset int64) (int, error) {
-		if file.Name() == firstPath && offset == 0 {
+		if file.Name() == firstPath && offset == int64(len(buffer)) {
 			readCount++
 		}
 		return file.ReadAt(buffer, offset)
 	}
-	f.openWithoutScrub()
+	f.openWithoutFiles(historyTreeName)
 	f.openWithoutScrub()
 	require.Equal(t, 1, readCount)
 }
@@ -196,7 +179,6 @@ func TestStartReadsAllRoundsOnlyWithoutALinkRecord(t *testing.T) {
 func TestForgedRunThatTheScrubFindsIsNotServedAfterARestart(t *testing.T) {
 	t.Parallel()
 	f := newForgedRunFixture(t)
-	f.store.saveLinkRecord()
 	require.NoError(t, f.store.scrubHistory(t.Context()))
 	f.openWithoutScrub()
 	f.requireNoWrongAnswer()
@@ -206,24 +188,22 @@ func TestRepairExposesAForgedRunBeforeADamagedRound(t *testing.T) {
 	t.Parallel()
 	f := newForgedRunFixture(t)
 	f.damageRun(5, 5)
-	require.NoError(t, f.repairWith(f.rounds[4:5]))
+	require.NoError(t, f.store.Backfill(f.rounds[4:5]))
 	f.requireNoWrongAnswer()
 	f.restore()
 	f.requireAllRounds()
 	assert.Empty(t, f.store.Forks())
 }
 
-// Without round 5, no stored byte distinguishes the forged rounds 2 to 4 from authentic ones.
-func TestKnownForgedRunBeforeADamagedRoundIsServedUntilTheRepair(t *testing.T) {
+func TestForgedRunBeforeADamagedRoundIsNotServed(t *testing.T) {
 	t.Parallel()
 	f := newForgedRunFixture(t)
 	f.damageRound(5)
-	f.openWithoutScrub()
-	var violation error
-	if round, err := f.store.Round(3); err == nil && round.Header.Hash() != f.rounds[2].Header.Hash() {
-		violation = errors.New("the store returns the forged round 3")
-	}
-	knownbug.ExpectFailure(t, "KE14", violation)
+	f.requireNoWrongAnswer()
+	f.openWithoutFiles(historyTreeName, "manifest.*")
+	f.requireNoWrongAnswer()
+	f.restore()
+	f.requireAllRounds()
 }
 
 func TestDamagedRoundOfExpiredKeysLeavesEarlierOnesReadable(t *testing.T) {

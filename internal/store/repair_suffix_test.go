@@ -6,19 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
-
-// repairSuffix skips the part of the first damaged run that precedes rounds.
-func (f *fixture) repairSuffix(rounds []*chain.Round, committees ...*chain.Committee) error {
-	repair, err := f.store.StartRepair(f.store.DamagedHeights()[0])
-	require.NoError(f.t, err)
-	defer repair.Close()
-	require.NoError(f.t, repair.SkipToHeight(rounds[0].Header.Height))
-	_, err = repair.AddRounds(rounds, committees...)
-	return err
-}
 
 func (f *fixture) damageRun(firstIndex, lastIndex uint64) {
 	for index := firstIndex; index <= lastIndex; index++ {
@@ -31,7 +20,7 @@ func TestSuffixOfARunIsRepairedWithoutItsParent(t *testing.T) {
 	t.Parallel()
 	f := newHandoverFixture(t)
 	f.damageRun(2, 5)
-	require.NoError(t, f.repairSuffix(f.rounds[3:5]))
+	require.NoError(t, f.store.Backfill(f.rounds[3:5]))
 	f.requireLastPriced("BTC-USD", 8, 5)
 	_, err := f.store.LastPriced("T1-USD", 10)
 	require.ErrorIs(t, err, ErrDamaged, "the price is in the damaged rounds")
@@ -49,22 +38,21 @@ func TestForgedSuffixStoresNoRoundAndNoCommittee(t *testing.T) {
 	f, branch := newFixture(t), newHandoverFixture(t)
 	f.appendRounds(make([]chaintest.Options, 7)...)
 	f.damageRun(2, 6)
-	require.ErrorIs(t, f.repairSuffix(branch.rounds[3:5], branch.Tip.Committee), ErrNotFound)
-	require.ErrorIs(t, f.repairSuffix(branch.rounds[3:6], branch.Tip.Committee), ErrConflict)
+	require.ErrorIs(t, f.store.Backfill(branch.rounds[3:5], branch.Tip.Committee), ErrConflict)
+	require.ErrorIs(t, f.store.Backfill(branch.rounds[3:6], branch.Tip.Committee), ErrConflict)
 	f.requireNoWrongAnswer()
 	_, err := f.store.Committee(branch.Tip.Committee.Hash())
 	require.ErrorIs(t, err, ErrNotFound)
 }
 
-func TestStagingLeavesDiskSpaceForAppends(t *testing.T) {
+func TestBackfillLeavesDiskSpaceForAppends(t *testing.T) {
 	t.Parallel()
 	f := newHandoverFixture(t)
 	f.options.getFreeBytes = func(string) (uint64, error) { return reservedBytes, nil }
-	f.reopen()
-	f.damageRun(2, 5)
-	require.ErrorIs(t, f.repairSuffix(f.rounds[2:4]), ErrStagingFull)
-	require.NoError(t, f.repairSuffix(f.rounds[3:5]))
-	require.NoError(t, f.repairWith(f.rounds[1:3]))
+	f.restartFromCheckpoint(2)
+	f.damageRun(4, 5)
+	require.ErrorIs(t, f.store.Backfill(f.rounds[:2]), ErrLowDiskSpace)
+	require.NoError(t, f.store.Backfill(f.rounds[3:5]))
 	f.requireAllRounds()
 }
 
@@ -72,7 +60,7 @@ func TestOldDamageHidesNoNewDamage(t *testing.T) {
 	t.Parallel()
 	// A step of 1 gives one long run, and a step of 2 gives more runs than the set holds.
 	for _, step := range []int{1, 2} {
-		const roundCount = 2*maxDamagedCount + 10
+		const roundCount = 2*maxRangeCount + 10
 		f := newFixture(t)
 		generator := newRoundGenerator(f.Builder)
 		for range roundCount {
@@ -90,7 +78,7 @@ func TestOldDamageHidesNoNewDamage(t *testing.T) {
 
 		f.damageRun(roundCount-1, roundCount-1)
 		require.Contains(t, f.store.DamagedHeights(), uint64(2*(roundCount-1)))
-		require.LessOrEqual(t, len(f.store.DamagedHeights()), maxDamagedCount)
+		require.LessOrEqual(t, len(f.store.DamagedHeights()), maxRangeCount)
 	}
 }
 

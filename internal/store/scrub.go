@@ -39,16 +39,12 @@ func (s *Store) scrubHistory(ctx context.Context) error {
 func (s *Store) FindDamage(ctx context.Context) error { return s.checkRounds(ctx, 0) }
 
 func (s *Store) checkRounds(ctx context.Context, pause time.Duration) error {
+	if err := s.repairTree(ctx); err != nil {
+		return err
+	}
 	var child *chain.Round
 	committeeErrors := map[chain.Hash]error{s.options.Genesis.Committee.Hash(): nil}
 	err := s.scrubRounds(ctx, pause, func(round *chain.Round) int {
-		if child != nil && chain.CheckSameChain(&round.Header, &child.Header) != nil {
-			isRejected := s.reportContradiction(round, child)
-			if isRejected {
-				return 0
-			}
-		}
-
 		hashes := ListCommitteeHashes(&round.Header)
 		for _, hash := range hashes {
 			if _, isChecked := committeeErrors[hash]; !isChecked {
@@ -61,29 +57,30 @@ func (s *Store) checkRounds(ctx context.Context, pause time.Duration) error {
 	})
 	if err == nil && child != nil {
 		s.reportLostCommittees(child, nil, committeeErrors)
-		s.saveLinkRecord()
 	}
-	return err
+	return errors.Join(err, s.repairManifest())
 }
 
-// reportContradiction handles intact rounds of two branches, as after a restore from two backups.
-// Expired keys prove no fork, so their round counts as damage, which is not served and can be repaired.
-// So do all earlier rounds, because the start of the forged run is unknown.
-func (s *Store) reportContradiction(round, child *chain.Round) (isRejected bool) {
-	// Those keys can also choose the timestamp of their round.
-	err := s.checkKeysUnexpired(round.Header.CommitteeHash, min(round.Header.TimestampMs, child.Header.TimestampMs))
-	if err == nil {
-		_ = s.saveFork(round, child) // It logs the fork.
-		return false
+// reportOtherBranch calls saveOtherBranch for the intact record at index that its leaf contradicts, if its child is in the chain.
+func (s *Store) reportOtherBranch(current *tip, index uint64) error {
+	stored, err := s.readUncheckedRecord(current, index)
+	child, childErr := s.readCheckedRecord(current, index+1)
+	if err := errors.Join(err, childErr); err != nil {
+		return err
 	}
+	return s.saveOtherBranch(stored.round, child.round)
+}
 
-	index := round.Header.Height / 2
-	s.repairMutex.Lock()
-	defer s.repairMutex.Unlock()
-	s.segments.lastUnlinkedIndex.Store(max(index, s.segments.lastUnlinkedIndex.Load()))
-	s.removeLinkRecord()
-	s.reportDamage(index, errors.Join(chain.CheckSameChain(&round.Header, &child.Header), err))
-	return true
+// saveOtherBranch keeps a stored round that inChain contradicts as an orphan, and raises the alarm unless a restart
+// separates the two. It ignores a round of expired keys, which proves nothing.
+func (s *Store) saveOtherBranch(round, inChain *chain.Round) error {
+	// Those keys can also choose the timestamp of their round.
+	isExpired := s.checkKeysUnexpired(round.Header.CommitteeHash, min(round.Header.TimestampMs, inChain.Header.TimestampMs)) != nil
+	if isExpired || chain.CheckSameChain(&round.Header, &inChain.Header) == nil {
+		return nil
+	}
+	_ = s.saveFork(inChain, round) // It logs the fork.
+	return s.saveOrphan(round)
 }
 
 // reportLostCommittees reports the round that hands over to a lost committee, because peers send
@@ -102,11 +99,19 @@ func (s *Store) reportLostCommittees(round *chain.Round, parentHashes []chain.Ha
 // scrubRounds visits the intact rounds, newest first. visit returns the number of bytes that it read.
 func (s *Store) scrubRounds(ctx context.Context, pause time.Duration, visit func(*chain.Round) int) error {
 	current, byteCount := s.tip.Load(), 0
-	for index := current.header.Height / 2; index >= current.checkpoint.firstIndex() && ctx.Err() == nil; index-- {
-		stored, err := s.readRecord(index)
-		if err == nil {
+	for index := current.header.Height / 2; index > 0 && ctx.Err() == nil; index-- {
+		current = s.tip.Load()
+		if position := current.findGap(index); position >= 0 {
+			index = current.gaps[position].First
+			continue
+		}
+		stored, err := s.getRecord(current, index)
+		if errors.Is(err, errOtherBranch) {
+			err = s.reportOtherBranch(current, index)
+		}
+		if stored != nil {
 			byteCount += visit(stored.round)
-		} else if !errors.Is(err, ErrDamaged) {
+		} else if ignoreAbsence(err) != nil {
 			return err
 		}
 		source, _ := s.segments.findSegment(index)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,8 +48,6 @@ type segmentSet struct {
 	// createMutex serializes the writers of sorted, which is copied on write.
 	createMutex sync.Mutex
 	sorted      atomic.Pointer[[]segment]
-	// No hash links the rounds up to lastUnlinkedIndex to the newest one. They may be forged, and count as damaged.
-	lastUnlinkedIndex atomic.Uint64
 }
 
 func openSegments(directory string) (*segmentSet, error) {
@@ -120,14 +119,6 @@ func (s *segmentSet) findSegment(index uint64) (found segment, isFound bool) {
 var framePool = sync.Pool{New: func() any { return new([]byte) }}
 
 func (s *segmentSet) readRecord(index uint64) (*record, error) {
-	if index <= s.lastUnlinkedIndex.Load() {
-		return nil, fmt.Errorf("round at height %d: %w: no hash links it to the newest stored round", 2*index, ErrDamaged)
-	}
-	return s.readUnlinkedRecord(index)
-}
-
-// readUnlinkedRecord ignores lastUnlinkedIndex.
-func (s *segmentSet) readUnlinkedRecord(index uint64) (*record, error) {
 	frame := framePool.Get().(*[]byte)
 	defer framePool.Put(frame)
 	err := s.readFrame(index, frame)
@@ -246,5 +237,59 @@ func (s *segmentSet) createSegment(target segment) error {
 	sorted = append(sorted, target)
 	slices.SortStableFunc(sorted, func(a, b segment) int { return cmp.Compare(a.firstIndex, b.firstIndex) })
 	s.sorted.Store(&sorted)
+	return nil
+}
+
+// iterateBackward yields the records of run, newest first, and stops at an unreadable one.
+func (s *segmentSet) iterateBackward(run indexRange) iter.Seq[*record] {
+	return func(yield func(*record) bool) {
+		for index := run.Last; index >= run.First; index-- {
+			if stored, err := s.readRecord(index); err != nil || !yield(stored) {
+				return
+			}
+		}
+	}
+}
+
+// listCoveredRanges returns the part of run that each file spans, if a sample at doubling offsets is intact or unreadable.
+func (s *segmentSet) listCoveredRanges(run indexRange) (ranges []indexRange) {
+	for _, source := range *s.sorted.Load() {
+		info, err := os.Stat(s.getPath(source))
+		if err != nil {
+			continue
+		}
+		covered := run.intersect(indexRange{source.firstIndex, source.firstIndex + uint64(info.Size()/source.recordSize) - 1})
+		for offset := uint64(0); covered.First+offset <= covered.Last; offset = max(1, 2*offset) {
+			if _, err := s.readRecord(covered.First + offset); err == nil || errors.Is(err, syscall.EIO) {
+				ranges = append(ranges, covered)
+				break
+			}
+		}
+	}
+	return ranges
+}
+
+// truncate durably removes the records after lastIndex. It starts with the newest file, so a crash leaves a prefix of the chain.
+func (s *segmentSet) truncate(lastIndex uint64) error {
+	s.createMutex.Lock()
+	defer s.createMutex.Unlock()
+	sorted := *s.sorted.Load()
+	for position, target := range slices.Backward(sorted) {
+		path := s.getPath(target)
+		if target.firstIndex > lastIndex {
+			s.sorted.Store(new(sorted[:position]))
+			if err := cmp.Or(os.RemoveAll(path), disk.SyncPath(s.directory)); err != nil {
+				return err
+			}
+			continue
+		}
+		info, err := os.Stat(path)
+		if size := target.getOffset(lastIndex + 1); err == nil && info.Size() > size {
+			err = cmp.Or(os.Truncate(path, size), disk.SyncPath(path))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 	return nil
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store/disk"
+	"github.com/pico-markets/oracle/internal/store/hashtree"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
@@ -35,6 +36,7 @@ const (
 	evidenceDirectoryName    = "evidence"
 	handoversDirectoryName   = "handovers"
 	forksDirectoryName       = "forks"
+	orphansDirectoryName     = "orphans"
 	temporaryDirectoryName   = "tmp"
 )
 
@@ -74,25 +76,31 @@ type Store struct {
 	// committeeWriteCount is the number of PutCommittee calls that are writing.
 	committeeWriteCount atomic.Int64
 	// arrival is that of the newest round.
-	arrival atomic.Pointer[arrival]
-	// droppedTail and laterCheckpoints do not change after Open.
-	droppedTail droppedTail
-	// laterCheckpoints follow the first round, in order. Their records know no earlier price.
-	laterCheckpoints []checkpoint
+	arrival         atomic.Pointer[arrival]
+	revision        atomic.Uint64
+	lastOrphanRound atomic.Uint64
+	manifest        manifestFile
+
+	tree *hashtree.File
+	// missingLeaves holds the indexes of the rounds whose leaves tree lacks.
+	missingLeaves   rangeSet
+	treeDamageFound wakeup.Signal
+	// lastContradictedIndex is the result of checkFormat1Links.
+	lastContradictedIndex atomic.Uint64
 
 	committees committeeCache
 	evidence   evidenceSet
 	forks      forkSet
 	handovers  handoverSet
 	// damage holds the indexes of rounds that are unreadable, or that hand over to an unreadable committee.
-	damage      damageSet
+	damage      rangeSet
 	damageFound wakeup.Signal
-	// repairMutex serializes the replacement of records, and the writers of segments.lastUnlinkedIndex.
+	// repairMutex serializes the changes to rounds and hashes below the newest. It is taken before appendMutex.
 	repairMutex sync.Mutex
 	// damagedTranscripts holds the indexes of discarded transcripts.
-	damagedTranscripts damageSet
+	damagedTranscripts rangeSet
 	// unreadableTranscripts holds the round numbers whose file gave an I/O error at its last read.
-	unreadableTranscripts damageSet
+	unreadableTranscripts rangeSet
 	// hasUnreadableFiles is true if an I/O error hid a file of evidence or a handover.
 	hasUnreadableFiles atomic.Bool
 
@@ -105,10 +113,22 @@ type tip struct {
 	// record is the newest round. It is nil in an empty store.
 	record *record
 	// header is that of record, or the genesis header.
-	header     *chain.Header
-	checkpoint checkpoint
+	header *chain.Header
+	// certified is the newest round with its own certificate, or nil if that is not readable.
+	certified *chain.Round
+	// gaps are sorted, and precede record.
+	gaps        []gap
+	droppedTail droppedTail
 	// replaced is closed when a newer tip is visible.
 	replaced chan struct{}
+}
+
+func (t *tip) index() uint64 { return t.header.Height / 2 }
+
+// publishTip makes next visible, and wakes the readers of Changed. It requires appendMutex.
+func (s *Store) publishTip(next tip) {
+	next.replaced = make(chan struct{})
+	close(s.tip.Swap(&next).replaced)
 }
 
 // Open locks dataDirectory, creating it if needed, and finds the newest intact round.
@@ -125,6 +145,8 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
 	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
 	s.startPeriodicTask(ctx, "index proofs", proofIndexInterval, s.IndexProofs)
+	s.startPeriodicTask(ctx, "repair the history tree", reloadInterval, s.repairTreeOnDemand)
+	s.startPeriodicTask(ctx, "sync the history tree", progressInterval, s.saveProgress)
 	return s, nil
 }
 
@@ -147,7 +169,7 @@ func openFiles(dataDirectory string, options Options) (*Store, error) {
 		options.syncFile = (*os.File).Sync
 	}
 	s := &Store{
-		directory: dataDirectory, options: options, damageFound: wakeup.New(),
+		directory: dataDirectory, options: options, damageFound: wakeup.New(), treeDamageFound: wakeup.New(),
 		fileLock: flock.New(filepath.Join(dataDirectory, lockName)), directoryLock: flock.New(dataDirectory, flock.SetFlag(os.O_RDONLY)),
 	}
 	s.handovers.byNextCommittee = map[chain.Hash]*chain.CertifiedHeader{}
@@ -164,6 +186,10 @@ func (s *Store) Directory() string { return s.directory }
 func (s *Store) Close() error {
 	s.stopBackground()
 	s.background.Wait()
+	if err := s.saveProgress(context.Background()); err != nil {
+		s.options.Logger.Warn("cannot sync the history tree, the next start derives its newest leaves again", "error", err)
+	}
+	s.tree.Close()
 	s.proofs.file.Close()
 	return errors.Join(s.writeUnsavedForks(context.Background()), s.releaseLocks())
 }
@@ -192,16 +218,30 @@ func (s *Store) load() (err error) {
 	if s.options.readAt != nil {
 		s.segments.readAt = s.options.readAt
 	}
+	if s.tree, err = hashtree.Open(filepath.Join(s.directory, historyTreeName)); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			s.tree.Close()
+		}
+	}()
+	if err := s.loadManifest(); err != nil {
+		return err
+	}
 	if err := s.loadTip(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.loadEvidence(), s.loadForks(), s.loadHandovers(), s.loadArrival()); err != nil {
+	if err := errors.Join(s.loadEvidence(), s.loadForks(), s.loadHandovers(), s.loadOrphans(), s.loadArrival(), s.loadTree()); err != nil {
 		return err
 	}
 	if err := s.prepareForkReserve(); err != nil {
 		s.options.Logger.Warn("cannot reserve the space for the proof of a fork", "error", err)
 	}
-	s.checkUnrecordedLinks()
+	s.checkFormat1Links()
+	if err := errors.Join(s.repairManifest(), s.removeObsoleteFiles()); err != nil {
+		s.options.Logger.Warn("cannot update the files of the data directory", "error", err)
+	}
 	return s.proofs.open(filepath.Join(s.directory, proofIndexName))
 }
 
@@ -209,7 +249,7 @@ func (s *Store) load() (err error) {
 func (s *Store) prepareDirectories() error {
 	names := []string{
 		roundsDirectoryName, committeesDirectoryName, handoversDirectoryName, transcriptsDirectoryName,
-		evidenceDirectoryName, forksDirectoryName, ".",
+		evidenceDirectoryName, forksDirectoryName, orphansDirectoryName, ".",
 	}
 	buckets, err := os.ReadDir(filepath.Join(s.directory, transcriptsDirectoryName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,8 +22,9 @@ type droppedTail struct {
 // CheckDroppedTail returns ErrDroppedTail until appends have replaced the damaged rounds that Open found after the newest
 // intact one. The error also matches syscall.EIO if they were unreadable, and so may be intact.
 func (s *Store) CheckDroppedTail() error {
-	if height := s.LatestHeight(); height < 2*s.droppedTail.lastIndex {
-		return fmt.Errorf("%w, from height %d to %d: %w", ErrDroppedTail, height+2, 2*s.droppedTail.lastIndex, s.droppedTail.cause)
+	dropped := s.tip.Load().droppedTail
+	if height := s.LatestHeight(); height < 2*dropped.lastIndex {
+		return fmt.Errorf("%w, from height %d to %d: %w", ErrDroppedTail, height+2, 2*dropped.lastIndex, dropped.cause)
 	}
 	return nil
 }
@@ -63,19 +65,19 @@ func (s *Store) loadTip() error {
 		}
 	}
 	current := &tip{header: s.options.Genesis.Header(), replaced: make(chan struct{})}
-	switch {
-	case newest == nil && !errors.Is(dropped.cause, syscall.EIO):
-		// Unreadable rounds may be intact, and then need their marker at the next start.
-		err = s.removeCheckpoints()
-	case newest != nil:
-		current.record, current.header = newest, &newest.round.Header
-		current.checkpoint, s.laterCheckpoints, err = s.loadCheckpoints(newest)
+	if newest != nil {
+		current.record, current.header = s.applyCertificate(newest), &newest.round.Header
+		current.gaps = s.reconcileGaps(newest.index())
+		current.certified = s.findNewestCertified(current)
 	}
-	if err != nil {
-		return err
+	// Unreadable rounds may be intact, and then need their gaps at the next start.
+	if !errors.Is(dropped.cause, syscall.EIO) {
+		reconciled := *s.getManifest()
+		reconciled.Gaps = current.gaps
+		s.manifest.current.Store(&reconciled)
 	}
+	current.droppedTail = dropped
 	s.tip.Store(current)
-	s.droppedTail = dropped
 	if err := s.CheckDroppedTail(); err != nil {
 		s.options.Logger.Warn("dropped the damaged tail of the round store", "height",
 			current.header.Height, "dropped_rounds", dropped.lastIndex-current.header.Height/2, "error", dropped.cause)
@@ -146,4 +148,25 @@ func (s *segmentSet) findNewestRecord(isUsable func(*chain.Header) bool) (_ *rec
 		}
 	}
 	return nil, dropped, nil
+}
+
+// LoadTip returns the state that the next round depends on, with its history. If the newest round has format 1,
+// that needs all earlier rounds, and the error wraps ErrHistoryMissing without them.
+func (s *Store) LoadTip(ctx context.Context) (*chain.Tip, error) {
+	current := s.tip.Load()
+	if current.record == nil {
+		return new(s.options.Genesis.Tip()), nil
+	}
+	committee, err := s.getResultCommittee(current.record.round)
+	next, nextErr := s.Committee(current.header.NextCommitteeHash)
+	if err := errors.Join(err, nextErr); err != nil {
+		return nil, err
+	}
+	loaded := chain.NewTip(s.options.Genesis, current.record.round, committee, next)
+	if !loaded.HasHistory() {
+		if loaded.History, err = s.loadFormat1History(ctx, current, next); err != nil {
+			return nil, fmt.Errorf("the history before round %d: %w", current.header.Round, err)
+		}
+	}
+	return &loaded, nil
 }

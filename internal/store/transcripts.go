@@ -67,7 +67,7 @@ func (s *Store) HasTranscript(number uint64) bool {
 // TakeDamagedTranscripts returns the heights whose transcripts were found damaged since the last call.
 func (s *Store) TakeDamagedTranscripts() (heights []uint64) {
 	for _, run := range s.damagedTranscripts.list() {
-		for index := run.first; index <= run.last; index++ {
+		for index := run.First; index <= run.Last; index++ {
 			s.damagedTranscripts.remove(index)
 			heights = append(heights, 2*index)
 		}
@@ -121,7 +121,7 @@ func (s *Store) readTranscript(header *chain.Header) (*chain.Transcript, error) 
 	return transcript, nil
 }
 
-// checkTranscript detects the transcript of another block with the number of header, which an override has dropped.
+// checkTranscript detects the transcript of another block with the number of header, which a restart has dropped.
 func checkTranscript(transcript *chain.Transcript, header *chain.Header) error {
 	if transcript.Seal.Hash() != header.SealHash {
 		return fmt.Errorf("%w: seal does not match seal_hash %s", ErrDamaged, header.SealHash)

@@ -1,0 +1,204 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// gap is a run of rounds that the store has skipped. A stored round follows it.
+type gap struct {
+	indexRange
+	// LastRound is the number of the last round of the run, and NextRound that of the stored round after it.
+	LastRound uint64 `json:"last_round"`
+	NextRound uint64 `json:"next_round"`
+}
+
+func newGap(firstIndex uint64, next *chain.Header) gap {
+	return gap{indexRange{firstIndex, next.Height/2 - 1}, next.PreviousRound, next.Round}
+}
+
+// getError returns the error for a read that needs a round of g.
+func (g gap) getError() error {
+	if g.First == 1 {
+		return ErrBeforeCheckpoint
+	}
+	return ErrMissing
+}
+
+// Gap is a run of rounds that Backfill accepts. It includes both heights.
+type Gap struct {
+	FirstHeight, LastHeight uint64
+	// LastRound is the number of the round at LastHeight.
+	LastRound uint64
+	// IsDamaged is true for rounds that the store has held.
+	IsDamaged bool
+}
+
+// ListGaps returns, in increasing order, the rounds before the store's checkpoint, those that JumpTo has skipped,
+// and the damaged ones that reads or the scrub have found. It does no I/O if nothing is damaged.
+func (s *Store) ListGaps() (gaps []Gap) {
+	current := s.tip.Load()
+	for _, skipped := range current.gaps {
+		gaps = append(gaps, Gap{2 * skipped.First, 2 * skipped.Last, skipped.LastRound, false})
+	}
+	for _, run := range s.listDamagedRuns() {
+		// Without a readable successor, LastRound is an upper bound.
+		lastRound := current.header.Round
+		if position := current.findGap(run.Last + 1); position >= 0 {
+			lastRound = current.gaps[position].LastRound - (current.gaps[position].Last - run.Last)
+		} else if next, err := s.readUncheckedRecord(current, run.Last+1); err == nil {
+			lastRound = next.round.Header.PreviousRound
+		}
+		gaps = append(gaps, Gap{2 * run.First, 2 * run.Last, lastRound, true})
+	}
+	slices.SortFunc(gaps, func(a, b Gap) int { return cmp.Compare(a.FirstHeight, b.FirstHeight) })
+	return gaps
+}
+
+// FirstHeight returns the height of the oldest stored round: 2, unless the rounds before a checkpoint are missing.
+func (s *Store) FirstHeight() uint64 { return 2 * (s.tip.Load().getLeadingGap().Last + 1) }
+
+// FirstRound returns 1, or the number of the oldest stored round if the rounds before a checkpoint are missing.
+func (s *Store) FirstRound() uint64 { return max(s.tip.Load().getLeadingGap().NextRound, 1) }
+
+// getLeadingGap returns the zero value for a store that starts at genesis.
+func (t *tip) getLeadingGap() gap {
+	if len(t.gaps) > 0 && t.gaps[0].First == 1 {
+		return t.gaps[0]
+	}
+	return gap{}
+}
+
+// findGap returns the position of the gap that contains index, or -1.
+func (t *tip) findGap(index uint64) int {
+	return slices.IndexFunc(t.gaps, func(skipped gap) bool { return skipped.contains(index) })
+}
+
+// getStoredRange returns the indexes between the gaps at position-1 and position. Before a leading gap, it is empty.
+func (t *tip) getStoredRange(position int) indexRange {
+	stored := indexRange{1, t.index()}
+	if position > 0 {
+		stored.First = t.gaps[position-1].Last + 1
+	}
+	if position < len(t.gaps) {
+		stored.Last = t.gaps[position].First - 1
+	}
+	return stored
+}
+
+// StartAt makes a trusted round the first one of an empty store. Earlier rounds are ErrBeforeCheckpoint.
+// The caller has stored its ListCommitteeHashes.
+func (s *Store) StartAt(round *chain.Round) error {
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	header, current := &round.Header, s.tip.Load()
+	if current.record != nil || header.NetworkID != current.header.NetworkID || header.Height == 0 || header.Height%2 != 0 {
+		return fmt.Errorf("checkpoint at height %d of network %s %w, which has height %d of network %s",
+			header.Height, header.NetworkID, ErrConflict, current.header.Height, current.header.NetworkID)
+	}
+	return s.appendAfterGap(current, round, chain.HistoryProof{})
+}
+
+// JumpTo makes a later round the newest one of a store that is not empty. The rounds in between are ErrMissing.
+// The caller has verified the round with its own certificate, and stored its ListCommitteeHashes. proof is untrusted,
+// and must show the store's newest header in the history of round. For another branch, the error wraps chain.ErrNotAncestor.
+func (s *Store) JumpTo(round *chain.Round, proof chain.HistoryProof) error {
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	header, current := &round.Header, s.tip.Load()
+	if header.Height <= current.header.Height {
+		return s.classifyOldHeader(header)
+	}
+	_, err := header.VerifyAncestor(current.header, proof)
+	if err == nil && !round.IsCertified() {
+		err = chain.ErrUncertified
+	}
+	if err != nil {
+		return fmt.Errorf("jump from round %d to round %d: %w", current.header.Round, header.Round, err)
+	}
+	return s.appendAfterGap(current, round, proof)
+}
+
+// appendAfterGap requires appendMutex. proof is the verified one of the newest round, if there is any.
+func (s *Store) appendAfterGap(current *tip, round *chain.Round, proof chain.HistoryProof) error {
+	next, skipped := *current, newGap(current.index()+1, &round.Header)
+	if skipped.isEmpty() {
+		return s.extendTip(next, []*chain.Round{round})
+	}
+	s.SetIncomingRound(round.Header.Round)
+	// A failed append can have left hashes beyond the tree.
+	_, err := s.tree.Truncate(current.header.HistorySize())
+	if err == nil && current.record != nil {
+		// No stored round can restore these hashes after a crash.
+		err = cmp.Or(s.tree.WriteProof(round.Header.HistorySize(), current.header.HistorySize(), proof.Leaf, proof.Path), s.tree.Sync())
+	}
+	next.record, next.gaps = nil, append(slices.Clip(current.gaps), skipped)
+	if err == nil {
+		err = s.updateManifest(func(m *manifest) { m.Gaps = next.gaps })
+	}
+	if err != nil {
+		return fmt.Errorf("store round %d: %w", round.Header.Round, err)
+	}
+	s.missingLeaves.addRange(indexRange{skipped.First, skipped.Last - 1})
+	defer s.damageFound.Notify()
+	return s.extendTip(next, []*chain.Round{round})
+}
+
+// shrinkGaps removes durable, consecutive records from the gaps. The manifest follows in saveProgress.
+func (s *Store) shrinkGaps(records []*record) {
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	next, filled := *s.tip.Load(), indexRange{records[0].index(), records[len(records)-1].index()}
+	next.gaps = nil
+	for _, skipped := range s.tip.Load().gaps {
+		if skipped.overlaps(filled) {
+			next.gaps = append(next.gaps, newGap(skipped.First, &records[0].round.Header))
+			skipped.First = filled.Last + 1
+		}
+		next.gaps = append(next.gaps, skipped)
+	}
+	next.gaps = slices.DeleteFunc(next.gaps, gap.isEmpty)
+	if !slices.Equal(next.gaps, s.tip.Load().gaps) || next.certified == nil {
+		next.certified = s.findNewestCertified(&next)
+		s.publishTip(next)
+	}
+}
+
+// reconcileGaps returns the parts of the manifest's gaps below newestIndex that no round file covers. A file reaches into
+// a gap after a crash during Backfill, or if an operator has copied a backup in.
+func (s *Store) reconcileGaps(newestIndex uint64) (gaps []gap) {
+	for _, skipped := range s.getManifest().Gaps {
+		if skipped.Last >= newestIndex {
+			break
+		}
+		if s.segments.getFirstIndex() > skipped.Last {
+			gaps, skipped.First = nil, 1
+		}
+		for _, covered := range s.segments.listCoveredRanges(skipped.indexRange) {
+			if before, isFound := s.findGapBefore(skipped.First, covered.First); isFound {
+				gaps = append(gaps, before)
+			}
+			skipped.First = max(skipped.First, covered.Last+1)
+		}
+		if !skipped.isEmpty() {
+			gaps = append(gaps, skipped)
+		}
+	}
+	return gaps
+}
+
+// findGapBefore returns the gap from firstIndex up to the record at nextIndex. If that record is unreadable,
+// there is none, and those rounds count as damaged.
+func (s *Store) findGapBefore(firstIndex, nextIndex uint64) (found gap, isFound bool) {
+	if firstIndex >= nextIndex {
+		return gap{}, false
+	}
+	next, err := s.segments.readRecord(nextIndex)
+	if err != nil {
+		return gap{}, false
+	}
+	return newGap(firstIndex, &next.round.Header), true
+}
