@@ -101,7 +101,8 @@ func ComputeResult(formatVersion int, quotes []Quote, totalWeight, toleranceBps 
 	lower, lowerAge := lowerSide.computeBound(quotes, firm.Price, totalWeight)
 	upper, upperAge := upperSide.computeBound(quotes, firm.Price, totalWeight)
 	bounds, distance := Bounds{lower, upper, max(lowerAge, upperAge)}, max(lower, upper)
-	if age := decodeAge(bounds.Age); !age.IsKnown || age.Ms > MaxFirmAgeMs || distance == missingCode || distancesBps[distance] > toleranceBps {
+	if age := decodeAge(bounds.Age); !age.IsKnown || age.Ms > MaxFirmAgeMs ||
+		distance == missingCode || distancesBps[distance] > toleranceBps {
 		return Result{Estimate: firm.Price, Reason: tooUncertain}.WithBounds(bounds)
 	}
 	firm.Estimate = firm.Price

@@ -13,7 +13,8 @@ func Certify(committee *Committee, header *Header, seeds []Hash) Certificate {
 	signers := NewBitmap(len(committee.Members))
 	var aggregate blst.P1Aggregate
 	for index, seed := range seeds {
-		aggregate.Add(new(blst.P1Affine).Sign(DeriveBLSKey(seed), vote.BuildMessage(header.GetScope(), header.Height), []byte(signatureTag)),
+		aggregate.Add(new(blst.P1Affine).Sign(DeriveBLSKey(seed), vote.BuildMessage(header.GetScope(), header.Height),
+			[]byte(signatureTag)),
 			false)
 		signers.SetBit(index)
 	}

@@ -88,7 +88,8 @@ type Transcript struct {
 // its commits, and that each reveal opens its own member's commit.
 func (t *Transcript) Verify(committee *Committee, parent, header *Header) error {
 	seal := &t.Seal
-	if seal.computeHash(header.FormatVersion) != header.SealHash || seal.Height != parent.Height+1 || seal.Incarnation != header.Incarnation ||
+	if seal.computeHash(header.FormatVersion) != header.SealHash || seal.Height != parent.Height+1 ||
+		seal.Incarnation != header.Incarnation ||
 		header.FormatVersion == Format1 && seal.ParentHash != parent.ComputeHash() {
 		return errors.New("the seal does not match seal_hash or the parent")
 	}

@@ -172,7 +172,8 @@ func buildFixture(defects defects) *fixture {
 			if defects.editReveal != nil {
 				defects.editReveal(round, &reveal)
 			}
-			commit := proof.Commit{MemberIndex: index, Round: round, Digest: reveal.ComputeDigest(scope, &transcript.Seal, member.PublicKey)}
+			commit := proof.Commit{MemberIndex: index, Round: round,
+				Digest: reveal.ComputeDigest(scope, &transcript.Seal, member.PublicKey)}
 			transcript.Seal.Commits = append(transcript.Seal.Commits, signCommit(member.Name, parent, commit))
 			if member.Name != defects.withholder {
 				transcript.Reveals = append(transcript.Reveals, reveal)

@@ -35,7 +35,8 @@ func (v *verifier) checkInclusion(promise *Promise) {
 			}
 		}
 		for pairIndex, result := range round.Prices {
-			isExplained := max(result.Price, result.Estimate) != 0 || !round.committee.IsQuorum(round.committee.SumWeight(func(index int) bool {
+			hasEstimate := max(result.Price, result.Estimate) != 0
+			isExplained := hasEstimate || !round.committee.IsQuorum(round.committee.SumWeight(func(index int) bool {
 				reveal, isCounted := reveals[index]
 				hasAbstained := isCounted && reveal.Prices[pairIndex] == 0
 				return !hasAbstained && v.isHealthy(round.committee.Members[index].Name, Interval{sampleMs, round.firstReceivedMs})

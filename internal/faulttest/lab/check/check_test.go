@@ -193,7 +193,9 @@ func TestMutatedHistories(t *testing.T) {
 				receipt.Hash = history.NewDigest(header.Hash())
 			}
 		}},
-		"uncertain price": {"", "", func(f *fixture) { f.publishRounds(2, chaintest.Options{}).publishRounds(4, wideBounds).publishRest() }},
+		"uncertain price": {"", "", func(f *fixture) {
+			f.publishRounds(2, chaintest.Options{}).publishRounds(4, wideBounds).publishRest()
+		}},
 		"wrong last priced round": {validity, "", func(f *fixture) {
 			unpriced := f.publishRounds(2, chaintest.Options{}).publishRounds(4, wideBounds).publishRest().Audits[3].Unpriced
 			unpriced[0] = history.UnpricedResult{Estimate: unpriced[0].Estimate, LastPricedRound: 1}
@@ -292,12 +294,14 @@ func TestMutatedRounds(t *testing.T) {
 	certifyResult := func(change func(*chain.Result)) func(*fixture, *AuditInput) {
 		return func(f *fixture, input *AuditInput) {
 			change(&input.Round.Results[1])
-			input.Round.Header.ResultsRoot = chain.NewResultTree(input.Round.Header.FormatVersion, input.Committee, input.Round.Results).Root()
+			input.Round.Header.ResultsRoot = chain.NewResultTree(chain.Format2, input.Committee, input.Round.Results).Root()
 			input.Round.Certificate = f.builder.Certify(&input.Round.Header, chain.Finalize, 5)
 		}
 	}
 	raisePrice := func(step chain.Price) func(*fixture, *AuditInput) {
-		return certifyResult(func(result *chain.Result) { result.Price, result.Estimate = result.Price+step, result.Price+step })
+		return certifyResult(func(result *chain.Result) {
+			result.Price, result.Estimate = result.Price+step, result.Price+step
+		})
 	}
 	for expected, mutate := range map[string]func(*fixture, *AuditInput){
 		"validity: outside the honest":  raisePrice(3),

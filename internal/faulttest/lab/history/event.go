@@ -232,7 +232,8 @@ func (a *Audit) ListResults() []chain.Result {
 	results := make([]chain.Result, len(a.Prices))
 	for pair, price := range a.Prices {
 		unpriced := a.Unpriced[pair]
-		results[pair] = chain.Result{Price: price, Bounds: a.Bounds[pair], Reason: unpriced.Reason, LastPricedRound: unpriced.LastPricedRound}
+		results[pair] = chain.Result{Price: price, Bounds: a.Bounds[pair], Reason: unpriced.Reason,
+			LastPricedRound: unpriced.LastPricedRound}
 		if a.Header.FormatVersion != chain.Format1 {
 			results[pair].Estimate = max(price, unpriced.Estimate)
 		}

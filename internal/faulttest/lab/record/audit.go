@@ -64,7 +64,8 @@ func (r *Recorder) fetchRound(ctx context.Context, number uint64, nodes []int) (
 		node, path := nodes[(int(number)+offset)%len(nodes)], fmt.Sprintf("/v1/rounds/%d", number)
 		var answer schema.Round
 		err := r.GetJSON(ctx, node, path, auditTimeout, &answer)
-		if refusal, ok := errors.AsType[*schema.Error](err); ok && (refusal.Code == schema.CodeSkipped || refusal.Code == schema.CodeUnknown) {
+		if refusal, ok := errors.AsType[*schema.Error](err); ok &&
+			(refusal.Code == schema.CodeSkipped || refusal.Code == schema.CodeUnknown) {
 			r.Writer.Write(history.Event{Absence: &history.Absence{Node: node, Round: number, Code: refusal.Code}})
 		}
 		if err != nil || answer.Round != number {
