@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
@@ -45,7 +46,7 @@ func TestRunningGatewayDoesNotExtendAnExpiredChain(t *testing.T) {
 	gateway.waitForResponse("/v1/status", http.StatusOK, "root of trust has expired")
 
 	gateway.stop()
-	require.ErrorIs(t, Run(t.Context(), gateway.home, gateway.options), client.ErrCheckpointExpired)
+	require.ErrorIs(t, Run(t.Context(), gateway.home, gateway.options), trust.ErrCheckpointExpired)
 	gateway.options.CheckpointFile = filepath.Join(t.TempDir(), "checkpoint.json")
 	reader, err := client.New(client.Options{
 		Genesis: network.Genesis, Endpoints: []string{upstream.URL}, Now: network.Now, RequestTimeout: testTimeout,

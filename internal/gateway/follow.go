@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/store/checkpoint"
-	"github.com/pico-markets/oracle/internal/store/ingest"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/historysync"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
@@ -21,14 +22,16 @@ const (
 	// fewer than 200 rounds a second cannot keep the lease.
 	leasePerRound    = 5 * time.Millisecond
 	maxLeaseDuration = 1500 * time.Millisecond
-	// idleCheckInterval is how often a silent subscription checks whether the store has moved on.
-	idleCheckInterval = 2 * time.Second
-	// resubscribeDelay follows a verified round that the gateway had to reject. The client retries all other failures.
-	resubscribeDelay = time.Second
+	// idleCheckInterval is how often a silent stream checks whether the store has moved on.
+	idleCheckInterval = 500 * time.Millisecond
+	// The delay before the next stream doubles from minReconnectDelay with each one that delivers nothing.
+	minReconnectDelay = 25 * time.Millisecond
+	maxReconnectDelay = time.Second
+	// jumpTimeout bounds the time for which a jump delays an upstream's stream.
+	jumpTimeout = 30 * time.Second
 )
 
-// errStoreWrite stops the gateway: it must not serve a round that is not durable.
-var errStoreWrite = errors.New("write to the store")
+var errSilent = fmt.Errorf("%w: the next round is overdue", trust.ErrUnavailable)
 
 // delivery describes the last append. It is immutable.
 type delivery struct {
@@ -49,202 +52,108 @@ func (g *gateway) getLeaseWait(u *upstream) time.Duration {
 
 // followUpstream races the other upstreams for each round. It fails only if the store does.
 func (g *gateway) followUpstream(ctx context.Context, u *upstream) error {
-	for ctx.Err() == nil {
+	for delay := minReconnectDelay; ctx.Err() == nil; {
 		if wait := g.getLeaseWait(u); wait > 0 {
 			ctxtime.Sleep(ctx, wait)
 			continue
 		}
 
-		err := g.followSubscription(ctx, u)
-		if errors.Is(err, errStoreWrite) {
+		hasDelivered, err := false, g.prepareStream(ctx, u)
+		if err == nil {
+			hasDelivered, err = g.followStream(ctx, u)
+		}
+		if errors.Is(err, historysync.ErrStoreWrite) {
 			return err
+		}
+		if hasDelivered {
+			delay = minReconnectDelay
 		}
 		if err != nil && ctx.Err() == nil {
 			g.reportUpstreamError(u, err)
-			ctxtime.Sleep(ctx, resubscribeDelay)
-			if err := u.resetClients(); err != nil {
-				return err
-			}
+			// The jitter spreads the reconnects of a restarted upstream's followers.
+			ctxtime.Sleep(ctx, delay/2+rand.N(delay/2))
+			delay = min(2*delay, maxReconnectDelay)
 		}
 	}
 	return nil
 }
 
-// followSubscription returns nil once the subscription is redundant or far behind the store.
-func (g *gateway) followSubscription(ctx context.Context, u *upstream) error {
-	if err := g.checkRootAge(); err != nil {
+// prepareStream gives an empty store its checkpoint's round, and a store that is far behind the newest round of u.
+func (g *gateway) prepareStream(ctx context.Context, u *upstream) error {
+	if err := g.root.CheckAge(); err != nil {
 		return err
 	}
-
-	if err := g.startAtCheckpoint(ctx, u); err != nil {
+	if err := g.syncer.Bootstrap(ctx, u); err != nil {
 		return err
 	}
+	if g.genesis.RoundAt(g.now().UnixMilli()) < g.store.LatestHeader().Round+verification.MinJumpRounds {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, jumpTimeout)
+	defer cancel()
+	status, err := u.FetchStatus(ctx, g.genesis.NetworkID())
+	if err == nil {
+		err = g.syncer.Jump(ctx, u.HTTPSource, status.LatestRound)
+	}
+	if err == nil || errors.Is(err, historysync.ErrStoreWrite) {
+		return err
+	}
+	g.logger.Debug("cannot take the upstream's newest round first, fetching every round", "upstream", u.label, "error", err)
+	return nil
+}
 
+// followStream returns no error once the stream is redundant or far behind the store.
+func (g *gateway) followStream(ctx context.Context, u *upstream) (hasDelivered bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	position := g.store.LatestHeader()
-	subscription := u.streamClient.Load().SubscribeAfter(ctx, position)
-	defer subscription.Close()
+	stream, deadline := openStream(ctx, u.HTTPSource, position.Round+1), g.computeSilenceDeadline(u, position)
 	for g.getLeaseWait(u) == 0 && position.Height+2*bulkRoundCount > g.store.LatestHeight() {
-		waitCtx, cancel := context.WithTimeout(ctx, idleCheckInterval)
-		snapshots, err := subscription.NextBatch(waitCtx)
-		cancel()
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if errors.Is(err, context.DeadlineExceeded) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		if err := g.storeBatch(ctx, u, snapshots); err != nil {
-			return err
-		}
-		position = &snapshots[len(snapshots)-1].Header
-		if err := g.prefetchCommittee(ctx, u, position.PendingCommitteeHash); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// startAtCheckpoint gives an empty store the checkpoint's own round. It is the last value during a halt,
-// and the parent that an audit of the next round needs.
-func (g *gateway) startAtCheckpoint(ctx context.Context, u *upstream) error {
-	if g.store.LatestHeight() > 0 || g.checkpoint == nil || g.checkpoint.Header.Height == 0 {
-		return nil
-	}
-	first, err := ingest.FetchCheckpointRound(ctx, u.source, u.getClient(), &g.checkpoint.Header)
-	if err != nil {
-		return err
-	}
-	committees, err := ingest.FetchMissingCommittees(ctx, u.getClient(), g.store, []*chain.Round{first})
-	if err != nil {
-		return err
-	}
-	if first.Header.Height > g.checkpoint.Header.Height && len(g.upstreams) > 1 {
-		// This upstream has only the successor, so the others go first.
-		ctxtime.Sleep(ctx, resubscribeDelay)
-	}
-
-	g.appendMutex.Lock()
-	defer g.appendMutex.Unlock()
-	if g.store.LatestHeight() > 0 {
-		return nil
-	}
-	g.recordDelivery(u, 1)
-	if err := errors.Join(ingest.StoreCommittees(g.store, committees), g.store.StartAt(first)); err != nil {
-		return fmt.Errorf("%w: %w", errStoreWrite, err)
-	}
-	return nil
-}
-
-// followPendingCommittee retries what prefetchCommittee has missed, without waiting for the next round.
-func (g *gateway) followPendingCommittee(ctx context.Context) {
-	runWithRetries(ctx, g.store.Changed, func() bool {
-		hash := g.store.LatestHeader().PendingCommitteeHash
-		if hash.IsZero() {
-			return true
-		}
-		if _, err := g.store.Committee(hash); err == nil {
-			return true
-		}
-		return g.fetchFromUpstreams(ctx, resubscribeDelay, func(ctx context.Context, u *upstream) error {
-			committee, err := u.getClient().GetCommittee(ctx, hash)
-			if err != nil {
-				return err
+		rounds, err := stream.receiveBatch(min(idleCheckInterval, time.Until(deadline)))
+		switch {
+		case err != nil:
+			return hasDelivered, err
+		case len(rounds) > 0:
+			if first := rounds[0].Header.Round; first <= position.Round {
+				return hasDelivered, trust.NewUnverifiableError("the stream has round %d after round %d", first, position.Round)
 			}
-			return g.store.PutCommittee(committee)
-		}) == nil
-	})
-}
-
-// prefetchCommittee puts a pending committee in the store and in the cache of u.streamClient, which
-// keeps the fetch off the path of the handover. The upstream may not have it yet.
-func (g *gateway) prefetchCommittee(ctx context.Context, u *upstream, hash chain.Hash) error {
-	if hash.IsZero() {
-		return nil
-	}
-	if committee, err := u.streamClient.Load().GetCommittee(ctx, hash); err == nil {
-		if err := g.store.PutCommittee(committee); err != nil {
-			return fmt.Errorf("%w: %w", errStoreWrite, err)
+			if err := g.syncer.Extend(ctx, u, rounds); err != nil {
+				return hasDelivered, err
+			}
+			if len(rounds) > 1 {
+				g.historyChanged.Notify()
+			}
+			u.extraSilence -= u.extraSilence / 8
+			position, hasDelivered = &rounds[len(rounds)-1].Header, true
+			deadline = g.computeSilenceDeadline(u, position)
+		case time.Now().After(deadline):
+			u.extraSilence = min(2*u.extraSilence+time.Second, apiclient.DefaultTimeout)
+			// Silence before round 1 is overdue is no failure.
+			if g.genesis.RoundAt(g.now().Add(-overdueDelay).UnixMilli()) == 0 {
+				return hasDelivered, nil
+			}
+			return true, errSilent
 		}
 	}
-	return nil
+	return hasDelivered, nil
 }
 
-// getTrustedHeader returns the header whose successor the store needs next.
-func (g *gateway) getTrustedHeader() *chain.Header {
-	header := g.store.LatestHeader()
-	if header.Height == 0 && g.checkpoint != nil {
-		return &g.checkpoint.Header
-	}
-	return header
+// computeSilenceDeadline returns when to replace a stream that has not delivered the successor of position, because its
+// connection may be dead. The bound of one period limits the effect of a slow local clock.
+func (g *gateway) computeSilenceDeadline(u *upstream, position *chain.Header) time.Time {
+	period := g.genesis.Period()
+	untilSampleTime := time.UnixMilli(g.genesis.SampleTimeMs(min(position.Round, chain.MaxRound) + 1)).Sub(g.now())
+	return time.Now().Add(min(max(untilSampleTime, 0), period) + min(max(period/2, time.Second), overdueDelay) + u.extraSilence)
 }
 
-// checkRootAge repeats the check of Run. During a long suspension or partition, the committee of the tip may have retired.
-func (g *gateway) checkRootAge() error {
-	if g.isExpiredTrusted.Load() {
-		return nil
-	}
-	return checkpoint.CheckAge(g.genesis, g.store.LatestHeader(), g.checkpoint, g.now())
+// followPendingCommittee keeps the fetch of a pending committee off the path of its handover.
+func (g *gateway) followPendingCommittee(ctx context.Context) {
+	historysync.RunWithRetries(ctx, g.store.Changed, func() bool { return g.syncer.FetchPendingCommittee(ctx) == nil })
 }
 
-func (g *gateway) storeBatch(ctx context.Context, u *upstream, snapshots []*client.Snapshot) error {
-	if err := g.checkRootAge(); err != nil {
-		return err
-	}
-
-	rounds := ingest.ExtractRounds(snapshots)
-	if err := checkpoint.CheckRounds(g.checkpoint, rounds...); err != nil {
-		return err
-	}
-	committees, err := ingest.FetchMissingCommittees(ctx, u.streamClient.Load(), g.store, rounds)
-	if err != nil {
-		return err
-	}
-	err = g.appendRounds(u, rounds, committees)
-	if errors.Is(err, store.ErrConflict) {
-		headers := make([]chain.CertifiedHeader, len(rounds))
-		for index, round := range rounds {
-			headers[index] = chain.NewCertifiedHeader(round)
-		}
-		_ = ingest.RecordForks(g.store, headers...) // The store logs a fork.
-		return fmt.Errorf("%w: %w", client.ErrUnverifiable, err)
-	} else if err != nil {
-		return fmt.Errorf("%w: %w", errStoreWrite, err)
-	}
-	if checkpoint.CheckAge(g.genesis, g.store.LatestHeader(), nil, g.now()) == nil {
-		// The operator has vouched for one expired root of trust, not for those of later outages.
-		g.isExpiredTrusted.Store(false)
-	}
-	return nil
-}
-
-// appendRounds stores the rounds that no other upstream has delivered first.
-func (g *gateway) appendRounds(u *upstream, rounds []*chain.Round, committees []*chain.Committee) error {
-	g.appendMutex.Lock()
-	defer g.appendMutex.Unlock()
-	if err := ingest.StoreCommittees(g.store, committees); err != nil {
-		return err
-	}
-	// A subscription starts at a stored header, so its batches leave no gap.
-	if duplicateCount := min(len(rounds), int(g.store.LatestHeight()+2-rounds[0].Header.Height)/2); duplicateCount > 0 {
-		if err := g.store.Append(rounds[duplicateCount-1]); errors.Is(err, store.ErrConflict) {
-			return err
-		}
-		rounds = rounds[duplicateCount:]
-	}
-	if len(rounds) > 0 {
-		// Readers that the append wakes must already see the delivery.
-		g.recordDelivery(u, len(rounds))
-	}
-	if len(rounds) > 1 {
-		defer g.historyChanged.Notify()
-	}
-	return g.store.Append(rounds...)
-}
-
-// recordDelivery requires appendMutex.
-func (g *gateway) recordDelivery(u *upstream, roundCount int) {
+// recordDelivery implements historysync.Options.OnDelivery. Readers that the write wakes thus already see the delivery.
+func (g *gateway) recordDelivery(source historysync.Source, roundCount int) {
+	u := g.findUpstream(source)
 	last := g.lastDelivery.Load()
 	now := time.Now()
 	next := &delivery{upstream: u, storedAt: now}

@@ -1,5 +1,5 @@
-// Package gateway runs a read server without keys. It follows validators or other gateways through
-// the client SDK, which verifies everything, stores what they send, and serves the HTTP API.
+// Package gateway runs a read server without keys. It follows validators or other gateways,
+// verifies and stores what they send, and serves the HTTP API.
 package gateway
 
 import (
@@ -19,12 +19,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/telemetry"
+	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/store/checkpoint"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
@@ -50,30 +49,28 @@ type Options struct {
 }
 
 type gateway struct {
-	genesis *chain.Genesis
-	// checkpoint is nil without Options.CheckpointFile.
-	checkpoint       *client.Checkpoint
-	isExpiredTrusted atomic.Bool
-	store            *store.Store
-	now              func() time.Time
-	startTime        time.Time
-	logger           *slog.Logger
-	metrics          *metrics
+	genesis   *chain.Genesis
+	root      *historysync.Root
+	syncer    *historysync.Syncer
+	store     *store.Store
+	now       func() time.Time
+	startTime time.Time
+	logger    *slog.Logger
+	metrics   *metrics
 
 	upstreams []*upstream
-	// historyChanged wakes fillHistory.
+	// historyChanged wakes fillTranscripts, and hasNewHistory makes it search all rounds again.
 	historyChanged              wakeup.Signal
+	hasNewHistory               atomic.Bool
+	transcriptRanking           historysync.Ranking[*upstream]
 	transcriptMutex             sync.Mutex
-	repairWarning, storeWarning rate.Sometimes
-	expiryWarning               rate.Sometimes
+	storeWarning, expiryWarning rate.Sometimes
 
-	// appendMutex orders the upstreams' batches, and serializes the writers of lastDelivery.
-	appendMutex  sync.Mutex
 	lastDelivery atomic.Pointer[delivery]
-	// Neither flag returns to false.
-	canServeLatest, isRecovered atomic.Bool
-	// firstFreshRound is set once the gateway has caught up, and only waits for that round.
-	firstFreshRound atomic.Uint64
+	// canServeLatest never returns to false.
+	canServeLatest atomic.Bool
+	// firstFreshRound is nil until the gateway has caught up, and only waits for that round.
+	firstFreshRound atomic.Pointer[uint64]
 }
 
 // Run runs the gateway of h. It returns nil once ctx has ended and everything is closed, and an
@@ -83,9 +80,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		return err
 	}
 	g := &gateway{genesis: h.Genesis, now: options.Now, logger: options.Logger, historyChanged: wakeup.New()}
-	g.repairWarning.Interval, g.storeWarning.Interval = warningInterval, warningInterval
-	g.expiryWarning.Interval = warningInterval
-	g.isExpiredTrusted.Store(options.TrustExpiredCheckpoint)
+	g.storeWarning.Interval, g.expiryWarning.Interval = warningInterval, warningInterval
 	g.lastDelivery.Store(new(delivery))
 	if g.now == nil {
 		g.now = time.Now
@@ -101,7 +96,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, g.store.Close()) }()
 	checkpointFile := cmp.Or(options.CheckpointFile, h.CheckpointFile)
-	g.checkpoint, err = checkpoint.LoadRoot(checkpointFile, h.Genesis, g.store, g.now(), options.TrustExpiredCheckpoint)
+	g.root, err = historysync.LoadRoot(checkpointFile, h.Genesis, g.store, g.now, options.TrustExpiredCheckpoint)
 	if err != nil {
 		return err
 	}
@@ -111,6 +106,11 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if err := g.createUpstreams(h.Config.Gateway.Upstreams, httpClient); err != nil {
 		return err
 	}
+	g.syncer = historysync.New(historysync.Options{
+		Store: g.store, Root: g.root, Logger: g.logger, ListSources: g.listSources,
+		OnDelivery: g.recordDelivery, OnHistoryChange: g.observeHistoryChange, OnFailure: g.reportFetchError,
+	})
+	g.transcriptRanking.OnFailure = g.reportFetchError
 	return g.serve(ctx, h.Config, options.WrapHandler)
 }
 
@@ -146,10 +146,10 @@ func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler fu
 	group.Go(func() error { return telemetry.Serve(ctx, metricsListener, registry) })
 	for _, u := range g.upstreams {
 		group.Go(func() error { return g.followUpstream(ctx, u) })
-		group.Go(func() error { g.monitorUpstream(ctx, u); return nil })
+		group.Go(func() error { return g.monitorUpstream(ctx, u) })
 	}
 	for _, task := range []func(context.Context){
-		g.recoverFromUpstreams, g.logProgress, g.followTranscripts, g.fillHistory, g.backfillHandovers, g.followPendingCommittee,
+		g.recoverFromUpstreams, g.logProgress, g.followTranscripts, g.fillTranscripts, g.syncer.RunBackfill, g.followPendingCommittee,
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}

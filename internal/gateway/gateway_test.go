@@ -13,9 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
@@ -150,7 +152,7 @@ func TestOldRootOfTrustNeedsACheckpointOrTheOptOut(t *testing.T) {
 	network := newNetwork(0)
 	network.AddRound(chaintest.Options{Round: uint64(client.DefaultMaxCheckpointAge/time.Second) + 100})
 	gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL)
-	require.ErrorIs(t, Run(t.Context(), gateway.home, gateway.options), client.ErrCheckpointExpired)
+	require.ErrorIs(t, Run(t.Context(), gateway.home, gateway.options), trust.ErrCheckpointExpired)
 	gateway.options.TrustExpiredCheckpoint = true
 	gateway.start().waitForTip()
 	gateway.stop()
@@ -288,7 +290,7 @@ func TestStartsAfterACheckpoint(t *testing.T) {
 	gateway.start().requireHistory(checkpointRound + 1)
 	gateway.stop()
 	require.NoError(t, os.RemoveAll(gateway.home.DataDirectory))
-	require.ErrorIs(t, Run(t.Context(), gateway.home, gateway.options), client.ErrCheckpointExpired)
+	require.ErrorIs(t, Run(t.Context(), gateway.home, gateway.options), trust.ErrCheckpointExpired)
 }
 
 func TestClientFollowsAHandoverAtAGatewayFromTheSameCheckpoint(t *testing.T) {
@@ -346,7 +348,7 @@ func TestOldStoreDoesNotCatchUpUnderLongRetiredKeys(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 			err := Run(ctx, gateway.home, gateway.options)
 			cancel()
-			require.ErrorIs(t, err, client.ErrCheckpointExpired)
+			require.ErrorIs(t, err, trust.ErrCheckpointExpired)
 			require.ErrorContains(t, err, "committee retired")
 			gateway.options.TrustExpiredCheckpoint = true
 		}
@@ -364,5 +366,5 @@ func TestFailedStoreWriteStopsTheGateway(t *testing.T) {
 			next.ServeHTTP(w, r)
 		})
 	}}).URL}
-	require.ErrorIs(t, Run(t.Context(), gateway.home, gateway.options), errStoreWrite)
+	require.ErrorIs(t, Run(t.Context(), gateway.home, gateway.options), historysync.ErrStoreWrite)
 }

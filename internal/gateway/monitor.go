@@ -3,15 +3,16 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/api"
-	"github.com/pico-markets/oracle/internal/store/ingest"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 	"github.com/pico-markets/oracle/internal/support/version"
 )
@@ -29,8 +30,10 @@ const (
 
 // statusReport is an upstream's unverified status.
 type statusReport struct {
-	*client.Status
+	*schema.Status
 	receivedAt time.Time
+	// ownOffsetMs is this gateway's clock minus the members' median, by that status. It is at most twice the skew either way.
+	ownOffsetMs int64
 }
 
 // getConnectionsAge returns the time since a validator reported the connections.
@@ -38,29 +41,49 @@ func (r *statusReport) getConnectionsAge() time.Duration {
 	return time.Since(r.receivedAt) + time.Duration(r.ConnectionsAgeMs)*time.Millisecond
 }
 
-// monitorUpstream collects what no stream carries: forks, evidence, and who is connected.
-func (g *gateway) monitorUpstream(ctx context.Context, u *upstream) {
-	for ctxtime.Sleep(ctx, minMonitorInterval) {
-		// The client reports its failures.
-		status, err := u.getClient().GetStatus(ctx)
+// fetchStatus requests the status of u, and keeps it as its report.
+func (g *gateway) fetchStatus(ctx context.Context, u *upstream) (*statusReport, error) {
+	status, err := u.FetchStatus(ctx, g.genesis.NetworkID())
+	if err != nil {
+		return nil, err
+	}
+	report := &statusReport{Status: status, receivedAt: time.Now()}
+	if maxOffsetMs := 2 * g.genesis.MaxClockSkewMs; status.TimeMs != 0 {
+		report.ownOffsetMs = min(max(g.now().UnixMilli()-(status.TimeMs-status.ClockOffsetMs), -maxOffsetMs), maxOffsetMs)
+	}
+	u.report.Store(report)
+	return report, nil
+}
+
+// monitorUpstream collects what no stream carries: forks, restarts, evidence, and who is connected. It fails only if the store does.
+func (g *gateway) monitorUpstream(ctx context.Context, u *upstream) error {
+	for delay := minMonitorInterval; ctxtime.Sleep(ctx, delay); {
+		startedAt := time.Now()
+		report, err := g.fetchStatus(ctx, u)
 		u.isUnreachable.Store(err != nil)
 		if err == nil {
-			u.report.Store(&statusReport{status, time.Now()})
-			_ = ingest.CompareChains(ctx, u.source, g.store, status) // The store logs a fork.
+			// The store logs a fork.
+			if err := g.syncer.CompareChains(ctx, u.HTTPSource, report.Status); errors.Is(err, historysync.ErrStoreWrite) {
+				return err
+			}
 			g.collectEvidence(ctx, u)
+		} else if ctx.Err() == nil {
+			g.reportUpstreamError(u, err)
 		}
 		select {
 		case <-ctx.Done():
 		case <-u.failed:
-		case <-time.After(monitorInterval - minMonitorInterval):
+		case <-time.After(monitorInterval):
 		}
+		delay = minMonitorInterval - time.Since(startedAt)
 	}
+	return nil
 }
 
 // collectEvidence verifies proofs under the stored committees, which clients need from this gateway too.
 func (g *gateway) collectEvidence(ctx context.Context, u *upstream) {
-	var list schema.EvidenceList
-	if err := u.source.FetchJSON(ctx, "/v1/evidence", &list, schema.MaxEvidenceElements); err != nil {
+	list, err := apiclient.GetJSON[schema.EvidenceList](ctx, u.Client, "/v1/evidence", schema.MaxEvidenceElements)
+	if err != nil {
 		return
 	}
 
@@ -75,7 +98,7 @@ func (g *gateway) collectEvidence(ctx context.Context, u *upstream) {
 		}
 
 		if err := evidence.Verify(chain.StandardVerifier{}, g.genesis.NetworkID(), committee); err != nil {
-			g.reportUpstreamError(u, fmt.Errorf("%w: %w", client.ErrUnverifiable, err))
+			g.reportUpstreamError(u, trust.MarkUnverifiable(err))
 			return
 		}
 		if err := g.store.PutEvidence(evidence); err != nil {

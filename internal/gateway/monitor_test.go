@@ -30,9 +30,8 @@ func TestRelayedConnectionsKeepTheirAgeAndExpire(t *testing.T) {
 	g := &gateway{genesis: network.Genesis, now: network.Now, store: network.StartNode(t, apitest.NodeOptions{}).Store}
 	require.NoError(t, g.createUpstreams(urls, http.DefaultClient))
 	addReport := func(index int) api.Description {
-		status, err := g.upstreams[index].getClient().GetStatus(t.Context())
+		_, err := g.fetchStatus(t.Context(), g.upstreams[index])
 		require.NoError(t, err)
-		g.upstreams[index].report.Store(&statusReport{status, time.Now()})
 		return g.describeNode()
 	}
 

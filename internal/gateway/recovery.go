@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
@@ -21,38 +20,34 @@ const (
 	progressInterval = 2 * time.Second
 )
 
-// recoverFromUpstreams decides when the latest round may be served after a start, so that clients
-// see no regression after a lost or old disk: once the store holds the newest round of every
-// upstream that answers. It is stale until one of these upstreams has itself recovered, and until
-// the store holds the last round that it can have served before the start,
-// because the upstreams that answer may all lag.
+// recoverFromUpstreams decides when the latest round may be served after a start, so that clients see no regression after a
+// lost or old disk: once the store holds the newest round of every upstream that answers. It is stale until one of these
+// upstreams has itself recovered, and until computeFirstFreshRound, because the upstreams that answer may all lag.
 func (g *gateway) recoverFromUpstreams(ctx context.Context) {
-	startMs := g.startTime.UnixMilli()
-	scheduledRound := g.genesis.RoundAt(startMs)
-	// The quorum's clocks can be ahead by the skew, and this one behind by it.
-	lastServableRound := g.genesis.RoundAt(startMs + 2*g.genesis.MaxClockSkewMs)
+	scheduledRound := g.genesis.RoundAt(g.startTime.UnixMilli())
 	for startedAt := time.Now(); ctx.Err() == nil; {
 		changed, pollInterval := g.store.Changed(), statusPollInterval
 		if g.canServeLatest.Load() {
 			pollInterval = statusTimeout
 		}
 		startHeight := g.store.LatestHeight()
-		statuses := g.waitForClaimedRounds(ctx)
+		reports := g.waitForClaimedRounds(ctx)
 		if g.store.LatestHeight() >= startHeight+2*bulkRoundCount {
 			// The upstreams have moved on during the catch-up.
-			statuses = g.waitForClaimedRounds(ctx)
+			reports = g.waitForClaimedRounds(ctx)
 		}
 		latestRound := g.store.LatestHeader().Round
-		isCaughtUp := latestRound >= scheduledRound && slices.ContainsFunc(statuses, func(status *client.Status) bool {
-			return status.State != api.StateSyncing && status.LatestRound <= latestRound
+		reports = slices.DeleteFunc(reports, func(report *statusReport) bool {
+			return report.State == api.StateSyncing || report.LatestRound > latestRound
 		})
-		if isCaughtUp {
-			g.firstFreshRound.Store(lastServableRound)
-			g.isRecovered.Store(latestRound >= lastServableRound)
+		if latestRound >= scheduledRound && len(reports) > 0 {
+			// One upstream's claim about the clocks must not delay what another allows.
+			offsetMs := slices.MaxFunc(reports, func(a, b *statusReport) int { return cmp.Compare(a.ownOffsetMs, b.ownOffsetMs) }).ownOffsetMs
+			g.lowerFirstFreshRound(g.computeFirstFreshRound(offsetMs))
 			g.canServeLatest.Store(true)
 		}
-		if g.isRecovered.Load() {
-			g.logger.Info("caught up with the upstreams", "latest_round", latestRound)
+		if g.hasRecovered() {
+			g.logger.Info("caught up with the upstreams", "latest_round", g.store.LatestHeader().Round)
 			return
 		}
 		if time.Since(startedAt) >= recoveryTimeout && !g.canServeLatest.Load() {
@@ -68,39 +63,51 @@ func (g *gateway) recoverFromUpstreams(ctx context.Context) {
 	}
 }
 
-// waitForClaimedRounds polls the upstreams, waits for the newest round that they claim, and returns their statuses.
-func (g *gateway) waitForClaimedRounds(ctx context.Context) []*client.Status {
-	statuses := g.pollStatuses(ctx)
+// computeFirstFreshRound returns the first round that is due after the start, by this gateway's clock and by that of the members,
+// which is ownOffsetMs earlier. No round beyond twice the skew can have been published before the start.
+func (g *gateway) computeFirstFreshRound(ownOffsetMs int64) uint64 {
+	return g.genesis.RoundAt(g.startTime.UnixMilli() + min(g.genesis.PeriodMs+max(0, -ownOffsetMs), 2*g.genesis.MaxClockSkewMs))
+}
+
+func (g *gateway) lowerFirstFreshRound(round uint64) {
+	if previous := g.firstFreshRound.Load(); previous == nil || round < *previous {
+		g.firstFreshRound.Store(&round)
+	}
+}
+
+// hasRecovered reads the store, so that the first fresh round is already fresh for the readers that it wakes.
+func (g *gateway) hasRecovered() bool {
+	round := g.firstFreshRound.Load()
+	return round != nil && g.store.LatestHeader().Round >= *round
+}
+
+// waitForClaimedRounds polls the upstreams, waits for the newest round that they claim, and returns their reports.
+func (g *gateway) waitForClaimedRounds(ctx context.Context) []*statusReport {
+	reports := g.pollStatuses(ctx)
 	var claimedRound uint64
-	for _, status := range statuses {
-		claimedRound = max(claimedRound, status.LatestRound)
+	for _, report := range reports {
+		claimedRound = max(claimedRound, report.LatestRound)
 	}
 	// No honest upstream has a round beyond the fastest tolerated clock.
 	g.waitForRound(ctx, min(claimedRound, g.genesis.RoundAt(g.now().UnixMilli()+g.genesis.MaxClockSkewMs)))
-	return statuses
+	return reports
 }
 
-// pollStatuses returns the statuses that arrive within statusTimeout, and the last ones of slower upstreams.
-func (g *gateway) pollStatuses(ctx context.Context) (statuses []*client.Status) {
+// pollStatuses returns the reports that arrive within statusTimeout, and the last ones of slower upstreams.
+func (g *gateway) pollStatuses(ctx context.Context) []*statusReport {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var requests sync.WaitGroup
-	var mutex sync.Mutex
-	for _, u := range g.upstreams {
+	reports := make([]*statusReport, len(g.upstreams))
+	for index, u := range g.upstreams {
 		requests.Go(func() {
-			status, err := u.getClient().GetStatus(ctx)
-			if report := u.report.Load(); err != nil && report != nil && !u.isUnreachable.Load() {
-				status, err = report.Status, nil
-			}
-			if err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				statuses = append(statuses, status)
+			if _, err := g.fetchStatus(ctx, u); err == nil || !u.isUnreachable.Load() {
+				reports[index] = u.report.Load()
 			}
 		})
 	}
 	requests.Wait()
-	return statuses
+	return slices.DeleteFunc(reports, func(report *statusReport) bool { return report == nil })
 }
 
 // waitForRound returns early once no catch-up is in progress, because the claim to round is unverified.
@@ -125,8 +132,8 @@ func (g *gateway) waitForRound(ctx context.Context, round uint64) {
 
 // logProgress reports the rate of a catch-up, and the time that it needs to reach the present.
 func (g *gateway) logProgress(ctx context.Context) {
-	for previous, previousTime := g.getTrustedHeader(), time.Now(); ctxtime.Sleep(ctx, progressInterval); {
-		header, elapsed := g.getTrustedHeader(), time.Since(previousTime).Seconds()
+	for previous, previousTime := g.root.GetTrustedHeader(), time.Now(); ctxtime.Sleep(ctx, progressInterval); {
+		header, elapsed := g.root.GetTrustedHeader(), time.Since(previousTime).Seconds()
 		currentRound := max(header.Round, g.genesis.RoundAt(g.now().UnixMilli()))
 		roundCount := (header.Height - previous.Height) / 2
 		if roundCount >= bulkRoundCount && currentRound >= header.Round+bulkRoundCount {
@@ -140,25 +147,29 @@ func (g *gateway) logProgress(ctx context.Context) {
 }
 
 func (g *gateway) getStatus() api.Status {
-	if g.isRecovered.Load() {
-		return api.Status{State: api.StateObserver, IsRecovered: true, WaitReason: g.describeUpstreamOutage()}
+	status := api.Status{State: api.StateObserver, IsRecovered: g.hasRecovered(), WaitReason: g.describeUpstreamOutage()}
+	// An upstream that delivers first does not follow this gateway, so the offset cannot circulate.
+	if report := cmp.Or(g.lastDelivery.Load().upstream, g.upstreams[0]).report.Load(); report != nil {
+		status.ClockOffset = time.Duration(report.ownOffsetMs) * time.Millisecond
+	}
+	if status.IsRecovered {
+		return status
 	}
 	reason := "no upstream has delivered a current round since this gateway started"
-	if round := g.firstFreshRound.Load(); round > g.store.LatestHeader().Round {
-		reason = fmt.Sprintf("this gateway has caught up, and is stale until round %d, twice max_clock_skew after its start", round)
+	if round := g.firstFreshRound.Load(); round != nil {
+		reason = fmt.Sprintf("this gateway has just started, and marks prices as stale until round %d shows that its upstreams are current", *round)
 	}
-	return api.Status{
-		State: api.StateSyncing, RefusesLatest: !g.canServeLatest.Load(), WaitReason: cmp.Or(g.describeUpstreamOutage(), reason),
-	}
+	status.State, status.RefusesLatest, status.WaitReason = api.StateSyncing, !g.canServeLatest.Load(), cmp.Or(status.WaitReason, reason)
+	return status
 }
 
 // describeUpstreamOutage returns why no upstream can deliver the next round, or "" if one can. The text is public, so it has no URL.
 func (g *gateway) describeUpstreamOutage() string {
-	if g.checkRootAge() != nil {
+	if g.root.CheckAge() != nil {
 		return "this gateway's root of trust has expired: restart it with a recent checkpoint, or with --trust-expired-checkpoint"
 	}
 
-	nextHeight := g.getTrustedHeader().Height + 2
+	nextHeight := g.root.GetTrustedHeader().Height + 2
 	reason := "no upstream of this gateway is reachable"
 	for _, u := range g.upstreams {
 		if u.isUnreachable.Load() {

@@ -38,7 +38,7 @@ func TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale(t *testing.T) {
 	}
 }
 
-func TestStartedGatewayIsFreshFromTheRoundAtTwiceTheSkew(t *testing.T) {
+func TestStartedGatewayIsFreshFromTheNextRound(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(4)
 	upstream := network.StartNode(t, apitest.NodeOptions{})
@@ -46,9 +46,6 @@ func TestStartedGatewayIsFreshFromTheRoundAtTwiceTheSkew(t *testing.T) {
 	// The first start has an empty store, and the second an intact one.
 	for range 2 {
 		gateway.start().requireStaleRound(len(network.Rounds))
-		network.AddRounds(int(2*network.Genesis.MaxClockSkewMs/network.Genesis.PeriodMs) - 1)
-		upstream.Sync(t)
-		gateway.requireStaleRound(len(network.Rounds))
 		network.AddRounds(1)
 		upstream.Sync(t)
 		gateway.waitForTip()
@@ -60,7 +57,7 @@ func TestCaughtUpGatewayNamesTheRoundThatItWaitsFor(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(4)
 	gateway := newRecoveringGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL).start()
-	gateway.waitForResponse("/v1/status", http.StatusOK, "has caught up, and is stale until round 34,")
+	gateway.waitForResponse("/v1/status", http.StatusOK, "stale until round 5 shows")
 }
 
 func TestGatewayThatStartsTwiceTheSkewBeforeTheLaunchServesRoundOneAsFresh(t *testing.T) {

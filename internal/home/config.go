@@ -18,6 +18,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/pico-markets/oracle/internal/api"
+	"github.com/pico-markets/oracle/internal/apiclient"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
@@ -294,7 +295,7 @@ func (c *Config) validateGateway() error {
 	}
 	for index, upstream := range c.Gateway.Upstreams {
 		if parsed, err := url.Parse(upstream); err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
-			return fmt.Errorf("gateway.upstreams[%d] is %.200q, expected an http or https URL", index, upstream)
+			return fmt.Errorf("gateway.upstreams[%d] is %.200q, expected an http or https URL", index, apiclient.RedactURL(upstream))
 		}
 	}
 	return nil

@@ -2,118 +2,159 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
 	"github.com/pico-markets/oracle/internal/p2p"
-	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
-	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/store/ingest"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
-const bootstrapRetryInterval = 200 * time.Millisecond
+// The least times between two bootstrap attempts. Outsiders have their own, so any number of them delays no request to the mesh.
+// They are asked because the members that dial a node with a lost home are unknown to it; all 256 take 3.2 s.
+const (
+	meshAttemptInterval     = 100 * time.Millisecond
+	outsiderAttemptInterval = 12500 * time.Microsecond
+)
 
-// bootstrapStore fetches what the replica cannot start without: the checkpoint's round for an empty store, so that
-// it never trusts an earlier committee, or the lost committees of the newest round. It returns nil if ctx ends first.
+// bootstrapper implements p2p.Handler while there is no replica. It calls attempt for each connected peer, until one call succeeds.
+type bootstrapper struct {
+	sources *peerSources
+	mesh    []chain.MemberKey
+	attempt func(context.Context, historysync.Source) error
+
+	// Attempts wait for started. The cause of ctx is context.Canceled after a success.
+	started                  chan struct{}
+	ctx                      context.Context
+	finish                   context.CancelCauseFunc
+	meshTicks, outsiderTicks <-chan time.Time
+	attempts                 sync.WaitGroup
+	lastError                atomic.Pointer[error]
+}
+
+func newBootstrapper(ctx context.Context, sources *peerSources, attempt func(context.Context, historysync.Source) error) *bootstrapper {
+	b := &bootstrapper{
+		sources: sources, attempt: attempt, started: make(chan struct{}),
+		meshTicks: time.Tick(meshAttemptInterval), outsiderTicks: time.Tick(outsiderAttemptInterval),
+	}
+	b.ctx, b.finish = context.WithCancelCause(ctx)
+	return b
+}
+
+// startAttempts releases the attempts. mesh holds the peers that are no outsiders.
+func (b *bootstrapper) startAttempts(mesh []chain.MemberKey) {
+	b.mesh = mesh
+	close(b.started)
+}
+
+func (b *bootstrapper) Connect(peer chain.MemberKey) {
+	source := b.sources.addPeer(peer)
+	b.attempts.Go(func() {
+		defer context.AfterFunc(b.ctx, source.disconnect)()
+		<-b.started
+		ticks := b.outsiderTicks
+		if slices.Contains(b.mesh, peer) {
+			ticks = b.meshTicks
+		}
+		b.repeatAttempts(source, ticks)
+	})
+}
+
+// repeatAttempts waits for a tick before each attempt. Ticks go to the peers in the order of their arrival.
+func (b *bootstrapper) repeatAttempts(source *peerSource, ticks <-chan time.Time) {
+	for {
+		select {
+		case <-source.connected.Done():
+			return
+		case <-ticks:
+		}
+		nextAttemptAt := time.Now().Add(historysync.PeerTimeout)
+		err := b.attempt(source.connected, source)
+		if err == nil || errors.Is(err, historysync.ErrStoreWrite) {
+			b.finish(err)
+			return
+		}
+		b.lastError.Store(&err)
+		ctxtime.Sleep(source.connected, time.Until(nextAttemptAt))
+	}
+}
+
+func (b *bootstrapper) Disconnect(peer chain.MemberKey) { b.sources.removePeer(peer) }
+
+func (*bootstrapper) SetRoundTrip(chain.MemberKey, time.Duration) {}
+
+func (b *bootstrapper) Receive(peer chain.MemberKey, payload []byte) {
+	if message, err := decodeMessage(payload); err == nil && message.GetSyncResponse().GetIsRepair() {
+		b.sources.offerResponse(peer, message.GetSyncResponse())
+	}
+}
+
+// bootstrapStore fetches what the replica cannot start without: the checkpoint's round for an empty store,
+// or the lost committees of the newest round. It returns nil if ctx ends first.
 // It sets peerConfig.DuplicateReports, because a refusal holds for the process and not only for one p2p.Network.
-func (d *driver) bootstrapStore(ctx context.Context, h *home.Home, peerConfig *p2p.Config) (err error) {
-	if err := d.storeApprovedCommittees(h); err != nil {
+func (d *driver) bootstrapStore(ctx context.Context, h *home.Home, peerConfig *p2p.Config) error {
+	if err := d.storeApprovedCommittees(h); err != nil || !d.syncer.NeedsBootstrap() {
 		return err
 	}
-	trusted := d.store.LatestHeader()
-	if trusted.Height == 0 && d.checkpoint != nil && d.checkpoint.Header.Height > 0 {
-		trusted = &d.checkpoint.Header
-	} else if d.store.CheckLatestCommittees() == nil {
-		return nil
-	}
-
 	listener, err := net.Listen("tcp", h.Config.Peer.Listen)
 	if err != nil {
 		return fmt.Errorf("peer.listen: %w", err)
 	}
 	defer listener.Close()
-	fetcher := newRoundFetcher(trusted)
-	peerConfig.Listener, peerConfig.Handler = listener, fetcher
+	b := newBootstrapper(ctx, &d.sources, d.syncer.Bootstrap)
+	defer b.finish(nil)
+	peerConfig.Listener, peerConfig.Handler = listener, b
 	network, err := p2p.Start(*peerConfig)
 	if err != nil {
 		return err
 	}
 	defer func() {
 		network.Close()
+		b.attempts.Wait()
 		peerConfig.DuplicateReports = network.GetDuplicateReports()
 	}()
+	d.sources.network.Store(network)
 	mesh := network.ListKnownPeers()
 	for _, member := range h.Genesis.Committee.Members {
 		mesh = append(mesh, member.PublicKey)
 	}
 	network.SetMesh(mesh)
-	return d.fetchTrustedRound(ctx, network, fetcher)
-}
+	b.startAttempts(mesh)
 
-func (d *driver) fetchTrustedRound(ctx context.Context, network *p2p.Network, fetcher *roundFetcher) error {
-	progress := rate.Sometimes{Interval: progressInterval}
-	for {
-		progress.Do(func() { d.logBootstrapProgress(network, fetcher) })
-		if err := sendEnvelopes(network, fetcher.newRequest(network.ListConnectedMembers(), time.Now())); err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case result := <-fetcher.results:
-			return d.storeTrustedRound(result.round, result.committees)
-		case <-time.After(bootstrapRetryInterval):
-		}
+	for d.logBootstrapProgress(network, b); ctxtime.Sleep(b.ctx, progressInterval); {
+		d.logBootstrapProgress(network, b)
 	}
+	if err := context.Cause(b.ctx); errors.Is(err, historysync.ErrStoreWrite) {
+		return err
+	}
+	return nil
 }
 
-func (d *driver) logBootstrapProgress(network *p2p.Network, fetcher *roundFetcher) {
-	d.logger.Info("fetching the checkpoint's round or lost committees from the known members and peer.seeds",
-		fetcher.getLogAttributes()...)
+func (d *driver) logBootstrapProgress(network *p2p.Network, b *bootstrapper) {
+	peerCount := len(network.ListConnectedMembers()) + network.GetStats().ConnectedOutsiders
+	attributes := []any{"round", d.root.GetTrustedHeader().Round, "peer_count", peerCount}
+	if err := b.lastError.Load(); err != nil {
+		attributes = append(attributes, "last_error", *err)
+	}
+	d.logger.Info("fetching the checkpoint's round or lost committees from the known members and peer.seeds", attributes...)
 	if reason := explainRefusals(network.GetDuplicateReports()); reason != "" {
 		d.logger.Error(reason)
 	}
 }
 
-// verifyCheckpointRound checks the first round of response, and returns its store.ListCommitteeHashes documents.
-func verifyCheckpointRound(trusted *chain.Header, response *verification.Response) (committees []*chain.Committee, err error) {
-	round := response.Rounds[0]
-	if round.Header.Hash() != trusted.Hash() {
-		return nil, fmt.Errorf("round at height %d has hash %s, the checkpoint has %s", trusted.Height, round.Header.Hash(), trusted.Hash())
-	}
-	for _, hash := range store.ListCommitteeHashes(trusted) {
-		committee := response.FindCommittee(hash)
-		if committee == nil {
-			return nil, fmt.Errorf("the response lacks committee %s", hash)
-		}
-		committees = append(committees, committee)
-	}
-	return committees, round.Verify(trusted.NetworkID, committees[0])
-}
-
-func (d *driver) storeTrustedRound(round *chain.Round, committees []*chain.Committee) error {
-	for _, committee := range committees {
-		if err := d.store.PutCommittee(committee); err != nil {
-			return err
-		}
-	}
-	if d.store.LatestHeight() > 0 {
-		return nil
-	}
-	return d.store.StartAt(round)
-}
-
 // storeApprovedCommittees supplies the committee that a backup lacks if it overlapped a handover. No peer may have that document.
 func (d *driver) storeApprovedCommittees(h *home.Home) error {
 	documents, err := admin.ReadApprovals(h.Directory)
-	if err != nil {
-		return err
+	for _, document := range documents {
+		err = errors.Join(err, d.store.PutCommittee(document))
 	}
-	return ingest.StoreCommittees(d.store, documents)
+	return err
 }

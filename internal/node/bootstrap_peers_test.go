@@ -8,12 +8,14 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -45,8 +47,8 @@ func (f *fixture) signOwnAddress() chain.AddressRecord {
 func (f *fixture) writeCheckpoint() *chain.Round {
 	round, _ := f.builder.Extend(chaintest.Options{})
 	f.home.CheckpointFile = filepath.Join(f.home.Directory, "checkpoint.json")
-	terms := []client.Term{{FirstRound: 1, CommitteeHash: f.home.Genesis.Committee.Hash()}}
-	checkpoint := client.Checkpoint{FormatVersion: 1, Header: round.Header, Terms: terms}
+	terms := []trust.Term{{FirstRound: 1, CommitteeHash: f.home.Genesis.Committee.Hash()}}
+	checkpoint := trust.Checkpoint{FormatVersion: 1, Header: round.Header, Terms: terms}
 	require.NoError(f.t, jsonfile.Write(f.home.CheckpointFile, checkpoint, 0o600))
 	return round
 }
@@ -112,22 +114,29 @@ func TestRefusalsDuringTheBootstrapSuspendTheNode(t *testing.T) {
 }
 
 func TestIdleOutsidersDoNotDelayTheBootstrap(t *testing.T) {
-	const outsiderCount = 256
-	fetcher := newRoundFetcher(new(chain.Header))
-	for index := range outsiderCount {
-		fetcher.Connect(chain.MemberKey{byte(index)})
-	}
-	fetcher.Connect(peerKey)
+	synctest.Test(t, checkBootstrapBesideIdleOutsiders)
+}
 
-	now, mesh := time.Now(), []chain.MemberKey{peerKey}
-	recipients := fetcher.newRequest(mesh, now).To
-	require.Contains(t, recipients, peerKey)
-	for elapsed := bootstrapRetryInterval; elapsed < fetchTimeout; elapsed += bootstrapRetryInterval {
-		recipients = append(recipients, fetcher.newRequest(mesh, now.Add(elapsed)).To...)
-	}
-	require.Len(t, recipients, outsiderCount+1)
+func checkBootstrapBesideIdleOutsiders(t *testing.T) {
+	const outsiderCount = 256
+	asked := make(chan string, 2*outsiderCount)
+	b := newBootstrapper(t.Context(), new(peerSources), func(ctx context.Context, source historysync.Source) error {
+		asked <- source.Name()
+		<-ctx.Done()
+		return ctx.Err()
+	})
 	for index := range outsiderCount {
-		require.Contains(t, recipients, chain.MemberKey{byte(index)})
+		b.Connect(chain.MemberKey{byte(index)})
 	}
-	require.Contains(t, fetcher.newRequest(mesh, now.Add(fetchTimeout)).To, peerKey)
+	b.Connect(peerKey)
+
+	startedAt, askedAfter := time.Now(), map[string]time.Duration{}
+	b.startAttempts([]chain.MemberKey{peerKey})
+	for range outsiderCount + 1 {
+		name := <-asked
+		askedAfter[name] = time.Since(startedAt)
+	}
+	require.Len(t, askedAfter, outsiderCount+1)
+	require.Equal(t, meshAttemptInterval, askedAfter[b.sources.findSource(peerKey).Name()])
+	require.Less(t, time.Since(startedAt), historysync.PeerTimeout)
 }

@@ -12,13 +12,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/store/checkpoint"
 	"github.com/pico-markets/oracle/internal/store/wal"
 )
 
@@ -37,10 +36,9 @@ type driver struct {
 	syncJobs *syncQueue
 	metrics  *metrics
 	status   *statusTracker
-	// checkpoint is nil without Options.CheckpointFile.
-	checkpoint *client.Checkpoint
-	// hasRenewedRoot ends Options.TrustExpiredCheckpoint.
-	hasRenewedRoot bool
+	root     *historysync.Root
+	syncer   *historysync.Syncer
+	sources  peerSources
 	// feedCommittees are the next and pending committees whose pairs the feed has.
 	feedCommittees [2]chain.Hash
 	logState
@@ -190,10 +188,10 @@ func (d *driver) storeRounds(output *replica.Output) error {
 	for index, published := range output.Rounds {
 		rounds[index] = published.Round
 	}
-	if err := d.checkRootAge(); err != nil {
+	if err := d.root.CheckAge(); err != nil {
 		return fmt.Errorf("round %d is not stored, because retired keys could have certified it: %w", rounds[0].Header.Round, err)
 	}
-	if err := checkpoint.CheckRounds(d.checkpoint, rounds...); err != nil {
+	if err := d.root.CheckRounds(rounds...); err != nil {
 		return fmt.Errorf("a certified round contradicts checkpoint file %s; remove the data directory to start at the checkpoint: %w",
 			d.options.CheckpointFile, err)
 	}
@@ -210,22 +208,11 @@ func (d *driver) storeRounds(output *replica.Output) error {
 		return err
 	}
 	publishedAt := d.options.Now()
-	// The operator vouched for one expired root of trust, not for those of later outages.
-	if checkpoint.CheckAge(d.genesis, d.store.LatestHeader(), nil, publishedAt) == nil {
-		d.hasRenewedRoot = true
-	}
+	d.root.ObserveTip()
 	// On one core, subscribers get the round before the log's reset occupies it.
 	runtime.Gosched()
 	d.metrics.observeRounds(rounds, publishedAt)
 	return nil
-}
-
-// checkRootAge repeats the check of Run. During a long suspension or partition, the committee of the tip may have retired.
-func (d *driver) checkRootAge() error {
-	if d.options.TrustExpiredCheckpoint && !d.hasRenewedRoot {
-		return nil
-	}
-	return checkpoint.CheckAge(d.genesis, d.store.LatestHeader(), d.checkpoint, d.options.Now())
 }
 
 // sendEnvelopes marshals each message once, whatever the number of its recipients.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
@@ -34,7 +35,7 @@ func TestRunningValidatorDoesNotExtendAnExpiredChain(t *testing.T) {
 	current, _ := f.builder.Extend(chaintest.Options{Round: f.home.Genesis.RoundAt(f.now().UnixMilli())})
 	output := &replica.Output{Rounds: []replica.Published{{Round: current}}}
 	f.machine.emit(output)
-	require.ErrorIs(t, receiveFrom(t, f.exited), client.ErrCheckpointExpired)
+	require.ErrorIs(t, receiveFrom(t, f.exited), trust.ErrCheckpointExpired)
 	stored, err := store.ReadLatestHeader(f.home.DataDirectory)
 	require.NoError(t, err)
 	require.Equal(t, tip.Header.Hash(), stored.Hash())
@@ -73,9 +74,9 @@ func TestValidatorWithExpiredRoundsCatchesUpToARecentCheckpoint(t *testing.T) {
 		round, _ := f.builder.Extend(chaintest.Options{Round: day * dayRoundCount})
 		rounds = append(rounds, round)
 	}
-	terms := []client.Term{{FirstRound: 1, CommitteeHash: f.home.Genesis.Committee.Hash()}}
+	terms := []trust.Term{{FirstRound: 1, CommitteeHash: f.home.Genesis.Committee.Hash()}}
 	f.checkpointFile = filepath.Join(t.TempDir(), "checkpoint.json")
-	require.NoError(t, jsonfile.Write(f.checkpointFile, client.Checkpoint{FormatVersion: 1, Header: rounds[3].Header, Terms: terms}, 0o600))
+	require.NoError(t, jsonfile.Write(f.checkpointFile, trust.Checkpoint{FormatVersion: 1, Header: rounds[3].Header, Terms: terms}, 0o600))
 	f.setClockToRound(40 * dayRoundCount)
 
 	f.start()
@@ -87,7 +88,7 @@ func TestLaunchWithAnExpiredGenesisNeedsTheOverrideOnce(t *testing.T) {
 	const firstRound = 30 * dayRoundCount
 	f := newFixture(t)
 	f.setClockToRound(firstRound)
-	require.ErrorIs(t, Run(t.Context(), f.home, Options{Now: f.now, Logger: slog.New(slog.DiscardHandler)}), client.ErrCheckpointExpired)
+	require.ErrorIs(t, Run(t.Context(), f.home, Options{Now: f.now, Logger: slog.New(slog.DiscardHandler)}), trust.ErrCheckpointExpired)
 
 	for index, isExpiredTrusted := range []bool{true, false} {
 		f.isExpiredTrusted = isExpiredTrusted
@@ -111,5 +112,5 @@ func TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound(t *testing.T) {
 
 	second, _ := f.builder.Extend(chaintest.Options{Round: currentRound.Add(30 * dayRoundCount)})
 	f.machine.emit(&replica.Output{Rounds: []replica.Published{{Round: second}}})
-	require.ErrorIs(t, receiveFrom(t, f.exited), client.ErrCheckpointExpired)
+	require.ErrorIs(t, receiveFrom(t, f.exited), trust.ErrCheckpointExpired)
 }

@@ -42,9 +42,7 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 		d.logger.Warn("the write-ahead log is lost: this member does not vote until its earlier votes cannot matter", "reason",
 			recovery.Reason)
 	}
-	if d.checkpoint != nil {
-		config.CheckpointHeight = d.checkpoint.Header.Height
-	}
+	config.CheckpointHeight = d.root.Checkpoint.Header.Height
 	d.isLogUnreadable = recovery.IsUnreadable
 	if d.machine, err = d.options.NewMachine(config, d.readClocks()); err != nil {
 		return err

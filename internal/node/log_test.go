@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -53,7 +54,7 @@ func TestKnownValidatorExitsAfterAnOutageOfOver14Days(t *testing.T) {
 	var violation error
 	select {
 	case violation = <-f.exited:
-		require.ErrorIs(t, violation, client.ErrCheckpointExpired)
+		require.ErrorIs(t, violation, trust.ErrCheckpointExpired)
 	case <-f.peer.received:
 	case <-time.After(testTimeout):
 		t.Fatal("the node has neither stored the round nor exited")

@@ -19,12 +19,12 @@ import (
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/telemetry"
 	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/store/checkpoint"
 	"github.com/pico-markets/oracle/internal/support/version"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
@@ -58,10 +58,12 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		inbox: newInbox(), syncJobs: newSyncQueue(),
 		metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
 	}
-	if d.checkpoint,
-		err = checkpoint.LoadRoot(options.CheckpointFile, h.Genesis, rounds, options.Now(), options.TrustExpiredCheckpoint); err != nil {
+	if d.root, err = historysync.LoadRoot(options.CheckpointFile, h.Genesis, rounds, options.Now, options.TrustExpiredCheckpoint); err != nil {
 		return err
 	}
+	d.syncer = historysync.New(historysync.Options{
+		Store: rounds, Root: d.root, Logger: d.logger, ListSources: d.sources.listMembers, IsValidator: true,
+	})
 	peerConfig := d.newPeerConfig(h)
 	if err := d.bootstrapStore(ctx, h, &peerConfig); err != nil || ctx.Err() != nil {
 		return err
@@ -113,20 +115,21 @@ func serve(ctx context.Context, h *home.Home, d *driver, peerConfig p2p.Config, 
 	if d.options.WrapHandler != nil {
 		apiHandler = d.options.WrapHandler(apiHandler)
 	}
-	repairer := &repairer{store: d.store, logger: d.logger}
-	peerConfig.Listener, peerConfig.Handler = listeners.peer, &receiver{d.inbox, repairer, monitor, d.metrics}
+	forks := &forkSearcher{store: d.store, syncer: d.syncer, sources: &d.sources, logger: d.logger}
+	peerConfig.Listener, peerConfig.Handler = listeners.peer, &receiver{d.inbox, &d.sources, forks, monitor, d.metrics}
 	d.network, err = p2p.Start(peerConfig)
 	if err != nil {
 		return err
 	}
 	defer d.network.Close()
 	monitor.network = d.network
+	d.sources.network.Store(d.network)
 	defer d.inbox.close()
 	registry.MustRegister(&stateCollector{monitor}, telemetry.NewStoreCollector(d.store, d.options.Now))
 	registry.MustRegister(telemetry.NewOpenPairsCollector(d.store, d.feed.CountOpenPairs))
 	adminServer, err := admin.Open(admin.Options{
 		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store, InspectFeed: d.feed.Inspect,
-		Checkpoint: d.checkpoint, GetReplicaStatus: d.inbox.requestStatus,
+		Checkpoint: d.root.Checkpoint, GetReplicaStatus: d.inbox.requestStatus,
 		FindDuplicate: func() string { return monitor.measureConnectivity().duplicateAddress },
 		SetApprovals:  func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
 		PredictStopImpact: func(ctx context.Context, otherNames []string) (*admin.StopImpact, error) {
@@ -144,7 +147,8 @@ func serve(ctx context.Context, h *home.Home, d *driver, peerConfig p2p.Config, 
 	group.Go(func() error { d.feed.Run(ctx); return nil })
 	group.Go(func() error { d.reloadFeed(ctx); return nil })
 	group.Go(func() error { monitor.run(ctx); return nil })
-	group.Go(func() error { repairer.run(ctx, d.network); return nil })
+	group.Go(func() error { forks.run(ctx, d.network); return nil })
+	group.Go(func() error { d.syncer.RunBackfill(ctx); return nil })
 	group.Go(func() error { return serveSyncJobs(ctx, d.syncJobs, d.store, d.network) })
 	group.Go(func() error { return adminServer.Serve(ctx) })
 	group.Go(func() error { return apiServer.Serve(ctx, listeners.api, apiHandler) })

@@ -14,17 +14,20 @@ var maxUnrequestedBytes = p2p.GetReadLimits(time.Second, chain.MaxMembers, true)
 
 // receiver implements p2p.Handler. It decodes on the peer's goroutine, off the protocol loop.
 type receiver struct {
-	inbox    *inbox
-	repairer *repairer
-	monitor  *peerMonitor
-	metrics  *metrics
+	inbox   *inbox
+	sources *peerSources
+	forks   *forkSearcher
+	monitor *peerMonitor
+	metrics *metrics
 }
 
 func (r *receiver) Connect(peer chain.MemberKey) {
+	r.sources.addPeer(peer)
 	r.inbox.put(input{kind: inputConnect, peer: peer}, 0)
 }
 
 func (r *receiver) Disconnect(peer chain.MemberKey) {
+	r.sources.removePeer(peer)
 	r.inbox.put(input{kind: inputDisconnect, peer: peer}, 0)
 }
 
@@ -38,10 +41,10 @@ func (r *receiver) Receive(peer chain.MemberKey, payload []byte) {
 	case err != nil, len(payload) > maxUnrequestedBytes && !message.IsLargeReply():
 		r.metrics.countDrop(wire.DropMalformed)
 	case !message.GetSyncResponse().GetIsRepair():
-		r.repairer.observeResponse(peer, message.GetSyncResponse())
-		r.repairer.observeStatus(peer, message)
+		r.forks.observeResponse(peer, message.GetSyncResponse())
+		r.forks.observeStatus(peer, message)
 		r.inbox.put(input{kind: inputMessage, peer: peer, message: message}, len(payload))
-	case !r.repairer.offerResponse(peer, message.GetSyncResponse()):
+	case !r.sources.offerResponse(peer, message.GetSyncResponse()):
 		r.metrics.countDrop(wire.DropUnsolicited)
 	}
 }

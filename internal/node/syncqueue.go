@@ -23,7 +23,7 @@ type syncQueue struct {
 
 func newSyncQueue() *syncQueue { return &syncQueue{ready: wakeup.New()} }
 
-// putJob replaces a waiting job of the same peer, as the scheduler does. It returns false if job is dropped.
+// putJob replaces a waiting job of the same peer, but not a member's catch-up with its backfill. It returns false if job is dropped.
 func (q *syncQueue) putJob(job blocksync.Job) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -31,7 +31,11 @@ func (q *syncQueue) putJob(job blocksync.Job) bool {
 	if job.IsInMesh {
 		jobs = &q.meshJobs
 	}
-	switch index := slices.IndexFunc(*jobs, func(waiting blocksync.Job) bool { return waiting.Peer == job.Peer }); {
+	isReplaced := func(waiting blocksync.Job) bool {
+		isSameTask := waiting.Message.GetSyncRequest().GetIsRepair() == job.Message.GetSyncRequest().GetIsRepair()
+		return waiting.Peer == job.Peer && (isSameTask || !job.IsInMesh)
+	}
+	switch index := slices.IndexFunc(*jobs, isReplaced); {
 	case index >= 0:
 		(*jobs)[index] = job
 	case !job.IsInMesh && len(*jobs) == maxOutsiderSyncJobs:

@@ -2,19 +2,13 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/url"
-	"strconv"
 
-	"github.com/tidwall/gjson"
-
-	"github.com/pico-markets/oracle/api/schema"
-	"github.com/pico-markets/oracle/internal/support/httpclient"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
 )
-
-const maxErrorBytes = 4 << 10
 
 func (e *examination) checkUpstreams(ctx context.Context) Finding {
 	// checkNode reports a root of trust that cannot be read.
@@ -45,27 +39,16 @@ func (e *examination) checkUpstreams(ctx context.Context) Finding {
 
 // checkNextRound fails if upstream has pruned round. It reads only the error, because the SDK would first verify the chain.
 func (e *examination) checkNextRound(ctx context.Context, upstream string, round uint64) error {
-	address, err := url.Parse(upstream)
+	node, err := apiclient.New(upstream, apiclient.Options{Timeout: e.timeout})
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, e.timeout)
-	defer cancel()
-	roundURL := address.JoinPath("v1/rounds", strconv.FormatUint(round, 10))
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, roundURL.String(), nil)
-	if err != nil {
-		return err
-	}
-
-	response, err := httpclient.NewClient(httpclient.NewTransport(httpclient.Options{Timeout: e.timeout})).Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // An incomplete body has no code.
-	if response.StatusCode == http.StatusGone && gjson.GetBytes(body, "error.code").Str != schema.CodeSkipped {
+	defer node.CloseIdleConnections()
+	if _, err := node.GetFirstHeader(ctx, round); errors.Is(err, trust.ErrPruned) {
 		return fmt.Errorf("%s lacks round %d, which this gateway needs next: add an upstream with that history, "+
-			"or move the data directory away and start from a newer checkpoint", address.Redacted(), round)
+			"or move the data directory away and start from a newer checkpoint", node.Name(), round)
+	} else if _, hasNoResponse := errors.AsType[*url.Error](err); hasNoResponse {
+		return err
 	}
 	return nil
 }

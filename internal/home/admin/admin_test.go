@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
@@ -29,7 +29,7 @@ type fixture struct {
 	store   *store.Store
 	stop    func()
 	// checkpoint is passed to the next start. followerCount members answer.
-	checkpoint    *client.Checkpoint
+	checkpoint    *trust.Checkpoint
 	followerCount atomic.Int64
 
 	mutex    sync.Mutex
@@ -218,13 +218,13 @@ func TestChangeBeforeTheCheckpointStaysActivated(t *testing.T) {
 	f := newFixture(t)
 	f.approveAll(f.newDocument(3, nil), f.newDocument(9, nil))
 	f.stop()
-	f.checkpoint = new(client.Checkpoint)
+	f.checkpoint = new(trust.Checkpoint)
 	for pairCount := 3; pairCount <= 5; pairCount++ {
 		document := f.newDocument(pairCount, nil)
 		for f.builder.Extend(chaintest.Options{Approve: document}); f.builder.Tip.Committee.Hash() != document.Hash(); {
 			f.builder.Extend(chaintest.Options{})
 		}
-		f.checkpoint.Terms = append(f.checkpoint.Terms, client.Term{CommitteeHash: document.Hash()})
+		f.checkpoint.Terms = append(f.checkpoint.Terms, trust.Term{CommitteeHash: document.Hash()})
 	}
 	round, _ := f.builder.Extend(chaintest.Options{})
 	f.startWithEmptyStore()

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
@@ -37,7 +37,7 @@ type Options struct {
 	Genesis       *chain.Genesis
 	Store         Store
 	// Checkpoint, if not nil, names the committees that precede those in Store.
-	Checkpoint *client.Checkpoint
+	Checkpoint *trust.Checkpoint
 	// InspectFeed explains the last sample.
 	InspectFeed func() feed.Inspection
 	// SetApprovals receives the whole set, verified and stored: once during Open, and after every

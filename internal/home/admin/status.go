@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
@@ -168,7 +168,7 @@ func measureReadiness(document *chain.Committee, status replica.ApprovalStatus) 
 }
 
 func (s *Server) isInCheckpoint(document *chain.Committee) bool {
-	return s.options.Checkpoint != nil && slices.ContainsFunc(s.options.Checkpoint.Terms, func(term client.Term) bool {
+	return s.options.Checkpoint != nil && slices.ContainsFunc(s.options.Checkpoint.Terms, func(term trust.Term) bool {
 		return term.CommitteeHash == document.Hash()
 	})
 }

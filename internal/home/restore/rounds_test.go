@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/home"
@@ -138,7 +139,7 @@ func TestEmptyNodeOfAnOldNetworkIsRestoredFromItsCheckpoint(t *testing.T) {
 	network.AddRounds(3)
 
 	complete := network.StartNode(t, apitest.NodeOptions{})
-	require.ErrorIs(t, restoreFrom(t, newHome(t, network), complete), client.ErrCheckpointExpired)
+	require.ErrorIs(t, restoreFrom(t, newHome(t, network), complete), trust.ErrCheckpointExpired)
 	for _, firstRound := range []uint64{trustedRound, trustedRound + 1} {
 		h := newHome(t, network)
 		h.CheckpointFile = checkpointFile
@@ -202,8 +203,8 @@ func TestRestoreFailsWhileTheStoreEndsBeforeItsCheckpoint(t *testing.T) {
 	require.NoError(t, restoreFrom(t, h, lagging))
 	network.AddRounds(2)
 	h.CheckpointFile = filepath.Join(t.TempDir(), "checkpoint.json")
-	terms := []client.Term{{FirstRound: 1, CommitteeHash: network.Genesis.Committee.Hash()}}
-	trusted := client.Checkpoint{FormatVersion: 1, Header: *network.Tip.Header, Terms: terms}
+	terms := []trust.Term{{FirstRound: 1, CommitteeHash: network.Genesis.Committee.Hash()}}
+	trusted := trust.Checkpoint{FormatVersion: 1, Header: *network.Tip.Header, Terms: terms}
 	require.NoError(t, jsonfile.Write(h.CheckpointFile, trusted, 0o600))
 
 	require.ErrorContains(t, restoreFrom(t, h, lagging), "has round 4")

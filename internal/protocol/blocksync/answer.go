@@ -1,6 +1,8 @@
 package blocksync
 
 import (
+	"cmp"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -28,37 +30,72 @@ func getRoundLimit(request *wire.Message) int {
 	if request.GetSyncRequest().GetIsProbe() {
 		return 1
 	}
-	return verification.MaxRoundCount
+	return int(min(cmp.Or(request.GetSyncRequest().GetLastRoundCount(), verification.MaxRoundCount), verification.MaxRoundCount))
+}
+
+// getJumpHeight returns the height to which request can jump at a node with latestHeight, or 0.
+func getJumpHeight(request *wire.Message, latestHeight uint64) uint64 {
+	height, nextHeight := min(request.GetSyncRequest().GetMaxJumpHeight(), latestHeight), request.GetHeight()
+	if nextHeight < 4 || nextHeight > height || height-nextHeight+2 < 2*verification.MinJumpRounds {
+		return 0
+	}
+	return height
 }
 
 // Answer returns the response to a Job. It stops growing at targetSize bytes, or before a round
 // that cannot be read. It is safe for concurrent use if history is.
 func Answer(history History, request *wire.Message, targetSize int) *wire.Message {
-	response := &wire.SyncResponse{IsRepair: request.GetSyncRequest().GetIsRepair()}
-	builder := responseBuilder{history: history, response: response, knownCommittees: map[chain.Hash]bool{{}: true}}
 	latestHeight := history.LatestHeight()
-	firstHeight := max(2, min(request.GetHeight(), latestHeight+1))
+	response := buildResponse(history, request, latestHeight, targetSize)
+	response.IsRepair = request.GetSyncRequest().GetIsRepair()
+	return &wire.Message{Height: latestHeight + 1, Body: &wire.Message_SyncResponse{SyncResponse: response}}
+}
 
+func buildResponse(history History, request *wire.Message, latestHeight uint64, targetSize int) *wire.SyncResponse {
+	body, builder := request.GetSyncRequest(), newResponseBuilder(history, targetSize)
+	if body.GetQuery() != nil {
+		if archive, isArchive := history.(Archive); isArchive {
+			builder.answerQuery(archive, request)
+		}
+		return builder.response
+	}
+	prover, isProver := history.(Prover)
+	if height := getJumpHeight(request, latestHeight); isProver && height != 0 {
+		jump := newResponseBuilder(history, targetSize)
+		if jump.addJump(prover, request.GetHeight()-2, parseHash(body.GetNextCommitteeHash()), height) {
+			return jump.response
+		}
+	}
+
+	firstHeight := max(2, min(request.GetHeight(), latestHeight+1))
 	for height := firstHeight + firstHeight%2; height <= latestHeight; height += 2 {
-		if len(response.Rounds) >= getRoundLimit(request) || builder.size >= targetSize {
+		if len(builder.response.Rounds) >= getRoundLimit(request) || builder.size >= targetSize {
 			break
 		}
 		round, err := history.RoundAtHeight(height)
 		if err != nil {
 			break
 		}
-		builder.addRound(round, request.GetSyncRequest().GetWithTranscripts())
-		builder.addCommittees(&round.Header)
+		builder.addRound(round, body.GetWithTranscripts())
+		// A repair asks for the documents that it lacks.
+		if !body.GetIsRepair() {
+			builder.addNamedCommittees(&round.Header)
+		}
 	}
-	return &wire.Message{Height: latestHeight + 1, Body: &wire.Message_SyncResponse{SyncResponse: response}}
+	return builder.response
 }
 
 type responseBuilder struct {
-	history  History
-	response *wire.SyncResponse
-	size     int
+	history          History
+	response         *wire.SyncResponse
+	size, targetSize int
 	// knownCommittees are in response, or held by the requester.
 	knownCommittees map[chain.Hash]bool
+}
+
+func newResponseBuilder(history History, targetSize int) *responseBuilder {
+	known := map[chain.Hash]bool{{}: true}
+	return &responseBuilder{history: history, response: new(wire.SyncResponse), targetSize: targetSize, knownCommittees: known}
 }
 
 // addRound leaves out a transcript of maxTranscriptSize or more.
@@ -75,21 +112,21 @@ func (b *responseBuilder) addRound(round *chain.Round, withTranscript bool) {
 	b.size += len(synced.Round) + len(synced.Transcript)
 }
 
-func (b *responseBuilder) addCommittees(header *chain.Header) {
-	// A requester holds the committee of the round that it asks for, unless it repairs its store.
-	if !b.response.IsRepair {
-		b.knownCommittees[header.CommitteeHash] = true
-	}
+// addNamedCommittees adds the next and the pending committee of header. The requester holds the one that has signed it.
+func (b *responseBuilder) addNamedCommittees(header *chain.Header) {
+	b.knownCommittees[header.CommitteeHash] = true
+	b.addCommittee(header.NextCommitteeHash)
+	b.addCommittee(header.PendingCommitteeHash)
+}
 
-	for _, hash := range []chain.Hash{header.CommitteeHash, header.NextCommitteeHash, header.PendingCommitteeHash} {
-		if b.knownCommittees[hash] {
-			continue
-		}
-		b.knownCommittees[hash] = true
-		if committee, err := b.history.Committee(hash); err == nil {
-			encoded := committee.Encode()
-			b.response.Committees = append(b.response.Committees, encoded)
-			b.size += len(encoded)
-		}
+func (b *responseBuilder) addCommittee(hash chain.Hash) {
+	if b.knownCommittees[hash] {
+		return
+	}
+	b.knownCommittees[hash] = true
+	if committee, err := b.history.Committee(hash); err == nil {
+		encoded := committee.Encode()
+		b.response.Committees = append(b.response.Committees, encoded)
+		b.size += len(encoded)
 	}
 }

@@ -13,6 +13,7 @@ import (
 const (
 	bytesPerResult = 24
 	bytesPerHeader = 512
+	bytesPerProof  = (chain.MaxFrontierLength + 1) * len(chain.Hash{})
 	// bytesPerMember covers a member's commit, and its reveal without the prices.
 	bytesPerMember = 192 + chain.MaxApprovals*len(chain.Hash{})
 )
@@ -56,6 +57,23 @@ func (s *Server) getFirstHeight(request *wire.Message) uint64 {
 }
 
 func (s *Server) estimateResponse(committee *chain.Committee, request *wire.Message) estimate {
+	headerSize := bytesPerHeader + s.changes.memberCount
+	switch query := request.GetSyncRequest().GetQuery().(type) {
+	case *wire.SyncRequest_LeafCount:
+		const leafSize = len(chain.Hash{})
+		size := min(leafSize*int(min(query.LeafCount, chain.MaxWindowLeaves)), s.getTargetSizeLimit())
+		return estimate{roundCount: size/leafSize + 1, size: bytesPerHeader + bytesPerProof + size, targetSize: max(size, 1)}
+	case *wire.SyncRequest_CommitteeHash:
+		return estimate{size: bytesPerHeader + s.changes.documentSize, targetSize: 1}
+	case *wire.SyncRequest_HandoverOf:
+		return estimate{size: bytesPerHeader + headerSize, targetSize: 1}
+	case *wire.SyncRequest_RestartsAfter:
+		return estimate{size: bytesPerHeader + maxRestartCount*headerSize, targetSize: 1}
+	}
+	return s.estimateRounds(committee, request)
+}
+
+func (s *Server) estimateRounds(committee *chain.Committee, request *wire.Message) estimate {
 	firstHeight := s.getFirstHeight(request)
 	if firstHeight > s.StoredHeight {
 		return estimate{size: bytesPerHeader, targetSize: 1}
@@ -64,15 +82,15 @@ func (s *Server) estimateResponse(committee *chain.Committee, request *wire.Mess
 	memberCount := len(committee.Members)
 	pairCount := len(committee.Pairs)
 	documentsSize := 0
-	if firstHeight <= s.changes.height || request.GetSyncRequest().GetIsRepair() {
+	if firstHeight <= s.changes.height || request.GetSyncRequest().GetQuery() != nil {
 		memberCount = max(memberCount, s.changes.memberCount)
 		pairCount = max(pairCount, s.changes.pairCount)
 		// A round names either a next or a pending committee.
 		documentsSize = s.changes.documentSize
 	}
-	// A repair also gets the round's own committee.
-	if request.GetSyncRequest().GetIsRepair() {
-		documentsSize += s.changes.documentSize
+	// A jump has a proof, and can exceed targetSize by one handover with its committee.
+	if getJumpHeight(request, s.StoredHeight) != 0 {
+		documentsSize += documentsSize + bytesPerHeader + memberCount + bytesPerProof
 	}
 
 	roundSize := bytesPerHeader + memberCount + bytesPerResult*pairCount + len(chain.Hash{})*bits.Len64(s.StoredHeight)

@@ -52,6 +52,7 @@ const (
 	TransferReveals
 	TransferDocument
 	TransferRounds
+	TransferBackfill
 )
 
 // Transfer is a reply, or a push that depends on a peer's claims.
@@ -130,10 +131,10 @@ func (t *Table) Schedule(p *Peer, transfer Transfer) {
 	}
 }
 
-// ScheduleRounds is Schedule for a TransferProbe or TransferRounds. Each also replaces the other, because p awaits only one.
+// ScheduleRounds is Schedule for stored history. TransferProbe and TransferRounds also replace each other, because p awaits only one.
 func (t *Table) ScheduleRounds(p *Peer, transfer Transfer) {
 	p.transfers = slices.DeleteFunc(p.transfers, func(waiting Transfer) bool {
-		return waiting.Kind == TransferProbe || waiting.Kind == TransferRounds
+		return transfer.Kind != TransferBackfill && (waiting.Kind == TransferProbe || waiting.Kind == TransferRounds)
 	})
 	t.Schedule(p, transfer)
 }

@@ -1120,12 +1120,26 @@ func (x *PartialQuorum) GetShares() []byte {
 type SyncRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	WithTranscripts bool                   `protobuf:"varint,1,opt,name=with_transcripts,json=withTranscripts,proto3" json:"with_transcripts,omitempty"`
-	// The request refetches damaged history. The response repeats the flag and bypasses the replica.
+	// The request is for missing or damaged history. The response repeats the flag and bypasses the replica.
 	IsRepair bool `protobuf:"varint,2,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	// The request is for one round, because it goes to many peers at once.
-	IsProbe       bool `protobuf:"varint,3,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsProbe bool `protobuf:"varint,3,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	// With is_repair, a query replaces the request for rounds.
+	//
+	// Types that are valid to be assigned to Query:
+	//
+	//	*SyncRequest_LastRoundCount
+	//	*SyncRequest_LeafCount
+	//	*SyncRequest_CommitteeHash
+	//	*SyncRequest_HandoverOf
+	//	*SyncRequest_RestartsAfter
+	Query isSyncRequest_Query `protobuf_oneof:"query"`
+	// The requester accepts a jump from its tip to a round of at most this height, instead of the next rounds.
+	MaxJumpHeight uint64 `protobuf:"varint,9,opt,name=max_jump_height,json=maxJumpHeight,proto3" json:"max_jump_height,omitempty"`
+	// The committee that the requester's tip names, where the handovers of a jump start.
+	NextCommitteeHash []byte `protobuf:"bytes,10,opt,name=next_committee_hash,json=nextCommitteeHash,proto3" json:"next_committee_hash,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
@@ -1179,12 +1193,123 @@ func (x *SyncRequest) GetIsProbe() bool {
 	return false
 }
 
+func (x *SyncRequest) GetQuery() isSyncRequest_Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *SyncRequest) GetLastRoundCount() uint32 {
+	if x != nil {
+		if x, ok := x.Query.(*SyncRequest_LastRoundCount); ok {
+			return x.LastRoundCount
+		}
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetLeafCount() uint32 {
+	if x != nil {
+		if x, ok := x.Query.(*SyncRequest_LeafCount); ok {
+			return x.LeafCount
+		}
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetCommitteeHash() []byte {
+	if x != nil {
+		if x, ok := x.Query.(*SyncRequest_CommitteeHash); ok {
+			return x.CommitteeHash
+		}
+	}
+	return nil
+}
+
+func (x *SyncRequest) GetHandoverOf() []byte {
+	if x != nil {
+		if x, ok := x.Query.(*SyncRequest_HandoverOf); ok {
+			return x.HandoverOf
+		}
+	}
+	return nil
+}
+
+func (x *SyncRequest) GetRestartsAfter() uint64 {
+	if x != nil {
+		if x, ok := x.Query.(*SyncRequest_RestartsAfter); ok {
+			return x.RestartsAfter
+		}
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetMaxJumpHeight() uint64 {
+	if x != nil {
+		return x.MaxJumpHeight
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetNextCommitteeHash() []byte {
+	if x != nil {
+		return x.NextCommitteeHash
+	}
+	return nil
+}
+
+type isSyncRequest_Query interface {
+	isSyncRequest_Query()
+}
+
+type SyncRequest_LastRoundCount struct {
+	// Up to this many rounds that end at the message's height.
+	LastRoundCount uint32 `protobuf:"varint,4,opt,name=last_round_count,json=lastRoundCount,proto3,oneof"`
+}
+
+type SyncRequest_LeafCount struct {
+	// Up to this many history leaves before that of the message's height.
+	LeafCount uint32 `protobuf:"varint,5,opt,name=leaf_count,json=leafCount,proto3,oneof"`
+}
+
+type SyncRequest_CommitteeHash struct {
+	// The committee with this hash.
+	CommitteeHash []byte `protobuf:"bytes,6,opt,name=committee_hash,json=committeeHash,proto3,oneof"`
+}
+
+type SyncRequest_HandoverOf struct {
+	// The handover that ends the term of the committee with this hash.
+	HandoverOf []byte `protobuf:"bytes,7,opt,name=handover_of,json=handoverOf,proto3,oneof"`
+}
+
+type SyncRequest_RestartsAfter struct {
+	// The first header of each incarnation above this round.
+	RestartsAfter uint64 `protobuf:"varint,8,opt,name=restarts_after,json=restartsAfter,proto3,oneof"`
+}
+
+func (*SyncRequest_LastRoundCount) isSyncRequest_Query() {}
+
+func (*SyncRequest_LeafCount) isSyncRequest_Query() {}
+
+func (*SyncRequest_CommitteeHash) isSyncRequest_Query() {}
+
+func (*SyncRequest_HandoverOf) isSyncRequest_Query() {}
+
+func (*SyncRequest_RestartsAfter) isSyncRequest_Query() {}
+
 type SyncResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Rounds []*SyncedRound         `protobuf:"bytes,1,rep,name=rounds,proto3" json:"rounds,omitempty"`
 	// Encoded committees that the rounds introduce as next or pending.
-	Committees    [][]byte `protobuf:"bytes,2,rep,name=committees,proto3" json:"committees,omitempty"`
-	IsRepair      bool     `protobuf:"varint,3,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	Committees [][]byte `protobuf:"bytes,2,rep,name=committees,proto3" json:"committees,omitempty"`
+	IsRepair   bool     `protobuf:"varint,3,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	// Handovers or first headers of incarnations, each encoded as a chain.Round without results.
+	Headers [][]byte `protobuf:"bytes,4,rep,name=headers,proto3" json:"headers,omitempty"`
+	// An encoded chain.HistoryWindow.
+	HistoryWindow []byte `protobuf:"bytes,5,opt,name=history_window,json=historyWindow,proto3" json:"history_window,omitempty"`
+	// In a jump, the leaf of the requester's tip and its path in the history of the only round, concatenated.
+	JumpProof     []byte `protobuf:"bytes,6,opt,name=jump_proof,json=jumpProof,proto3" json:"jump_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1363,27 @@ func (x *SyncResponse) GetIsRepair() bool {
 		return x.IsRepair
 	}
 	return false
+}
+
+func (x *SyncResponse) GetHeaders() [][]byte {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
+func (x *SyncResponse) GetHistoryWindow() []byte {
+	if x != nil {
+		return x.HistoryWindow
+	}
+	return nil
+}
+
+func (x *SyncResponse) GetJumpProof() []byte {
+	if x != nil {
+		return x.JumpProof
+	}
+	return nil
 }
 
 type SyncedRound struct {
@@ -2217,17 +2363,32 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"block_hash\x18\x03 \x01(\fR\tblockHash\x12\x18\n" +
 	"\asigners\x18\x04 \x01(\fR\asigners\x12\x16\n" +
-	"\x06shares\x18\x05 \x01(\fR\x06shares\"p\n" +
+	"\x06shares\x18\x05 \x01(\fR\x06shares\"\x93\x03\n" +
 	"\vSyncRequest\x12)\n" +
 	"\x10with_transcripts\x18\x01 \x01(\bR\x0fwithTranscripts\x12\x1b\n" +
 	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12\x19\n" +
-	"\bis_probe\x18\x03 \x01(\bR\aisProbe\"\x80\x01\n" +
+	"\bis_probe\x18\x03 \x01(\bR\aisProbe\x12*\n" +
+	"\x10last_round_count\x18\x04 \x01(\rH\x00R\x0elastRoundCount\x12\x1f\n" +
+	"\n" +
+	"leaf_count\x18\x05 \x01(\rH\x00R\tleafCount\x12'\n" +
+	"\x0ecommittee_hash\x18\x06 \x01(\fH\x00R\rcommitteeHash\x12!\n" +
+	"\vhandover_of\x18\a \x01(\fH\x00R\n" +
+	"handoverOf\x12'\n" +
+	"\x0erestarts_after\x18\b \x01(\x04H\x00R\rrestartsAfter\x12&\n" +
+	"\x0fmax_jump_height\x18\t \x01(\x04R\rmaxJumpHeight\x12.\n" +
+	"\x13next_committee_hash\x18\n" +
+	" \x01(\fR\x11nextCommitteeHashB\a\n" +
+	"\x05query\"\xe0\x01\n" +
 	"\fSyncResponse\x123\n" +
 	"\x06rounds\x18\x01 \x03(\v2\x1b.oracle.wire.v2.SyncedRoundR\x06rounds\x12\x1e\n" +
 	"\n" +
 	"committees\x18\x02 \x03(\fR\n" +
 	"committees\x12\x1b\n" +
-	"\tis_repair\x18\x03 \x01(\bR\bisRepair\"C\n" +
+	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x12\x18\n" +
+	"\aheaders\x18\x04 \x03(\fR\aheaders\x12%\n" +
+	"\x0ehistory_window\x18\x05 \x01(\fR\rhistoryWindow\x12\x1d\n" +
+	"\n" +
+	"jump_proof\x18\x06 \x01(\fR\tjumpProof\"C\n" +
 	"\vSyncedRound\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\fR\x05round\x12\x1e\n" +
 	"\n" +
@@ -2408,6 +2569,13 @@ func file_wire_proto_init() {
 		(*Message_IncarnationProof)(nil),
 		(*Message_BaseCertificateRequest)(nil),
 		(*Message_BaseCertificate)(nil),
+	}
+	file_wire_proto_msgTypes[9].OneofWrappers = []any{
+		(*SyncRequest_LastRoundCount)(nil),
+		(*SyncRequest_LeafCount)(nil),
+		(*SyncRequest_CommitteeHash)(nil),
+		(*SyncRequest_HandoverOf)(nil),
+		(*SyncRequest_RestartsAfter)(nil),
 	}
 	file_wire_proto_msgTypes[13].OneofWrappers = []any{
 		(*RestartMessage_Entry)(nil),

@@ -24,7 +24,7 @@ type Response struct {
 // DecodeResponse decodes the answer to a request for height.
 func DecodeResponse(response *wire.SyncResponse, height uint64) (*Response, error) {
 	count := len(response.GetRounds())
-	if count == 0 || count > MaxRoundCount || len(response.GetCommittees()) > 3*count {
+	if count == 0 || count > MaxRoundCount || len(response.GetCommittees()) > 3*count+min(len(response.GetHeaders()), MaxRoundCount) {
 		return nil, fmt.Errorf("sync response has %d rounds and %d committees", count, len(response.GetCommittees()))
 	}
 
@@ -36,12 +36,27 @@ func DecodeResponse(response *wire.SyncResponse, height uint64) (*Response, erro
 		}
 		rounds[index] = round
 	}
-	if rounds[0].Header.Height != height {
+	if isJump := len(response.GetJumpProof()) > 0 && !response.GetIsRepair(); rounds[0].Header.Height != height && !isJump {
 		return nil, fmt.Errorf("sync response starts at height %d, expected %d", rounds[0].Header.Height, height)
 	}
 
 	getCommittees := sync.OnceValue(func() []*chain.Committee { return decodeCommittees(response.GetCommittees()) })
 	return &Response{Rounds: rounds, GetCommittees: getCommittees}, nil
+}
+
+// DecodeHeaders decodes the handovers or restarts of response.
+func DecodeHeaders(response *wire.SyncResponse) (headers []chain.CertifiedHeader, _ error) {
+	if count := len(response.GetHeaders()); count > MaxRoundCount {
+		return nil, fmt.Errorf("sync response has %d headers, expected at most %d", count, MaxRoundCount)
+	}
+	for _, encoded := range response.GetHeaders() {
+		round, err := chain.DecodeRound(encoded)
+		if err != nil {
+			return nil, err
+		}
+		headers = append(headers, chain.NewCertifiedHeader(round))
+	}
+	return headers, nil
 }
 
 // decodeCommittees leaves out malformed documents.
@@ -70,6 +85,8 @@ type Chain struct {
 	Verifier chain.Verifier
 	// GetCommittee returns a document that is already held, or nil.
 	GetCommittee func(chain.Hash) *chain.Committee
+	// CheckpointHeight is that of the node's checkpoint, or 0.
+	CheckpointHeight uint64
 }
 
 // Round is a verified successor. Transcript and Pending are nil if the response lacks them.
@@ -81,8 +98,11 @@ type Round struct {
 
 // Result is the verified content of a response.
 type Result struct {
-	// Rounds extend the tip.
+	// Rounds extend the tip, or are the one round of Jump.
 	Rounds []Round
+	Jump   *Jump
+	// JumpCommittees are those that the handovers of Jump activate.
+	JumpCommittees []*chain.Committee
 	// Fork has a valid certificate, and contradicts the tip.
 	Fork *chain.Round
 }
@@ -92,6 +112,10 @@ func (c Chain) VerifyResponse(response *wire.SyncResponse, height uint64) (Resul
 	decoded, err := DecodeResponse(response, height)
 	if err != nil {
 		return Result{}, err
+	}
+
+	if len(response.GetJumpProof()) > 0 {
+		return c.verifyJump(response, decoded, height)
 	}
 
 	// The tip may have passed the first rounds since the request.

@@ -1,4 +1,4 @@
-package ingest_test
+package historysync_test
 
 import (
 	"net/http"
@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
-	"github.com/pico-markets/oracle/internal/store/ingest"
+	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
@@ -22,7 +22,7 @@ func TestFetchRoundsReturnsTheCompleteFramesOfATruncatedResponse(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(body[:len(body)-1]) }))
 	defer server.Close()
 
-	actual, err := ingest.Source{BaseURL: server.URL, HTTPClient: server.Client()}.FetchRounds(t.Context(), 1, 3)
+	actual, err := newHTTPSource(t, server.URL).FetchRounds(t.Context(), historysync.Position{Height: 2, Round: 1}, 3)
 	require.NoError(t, err)
 	require.Equal(t, expected[:2], actual)
 }

@@ -1,4 +1,4 @@
-package gateway
+package historysync
 
 import (
 	"context"
@@ -15,9 +15,9 @@ const (
 	maxDutyDelay     = 6 * time.Hour
 )
 
-// runWithRetries is the gateway's one retry policy. It calls attempt until ctx ends: at once when
+// RunWithRetries is the retry policy of all background fetches. It calls attempt until ctx ends: at once when
 // the channel from getWakeSignal is ready, and otherwise after a delay that doubles with each failure.
-func runWithRetries(ctx context.Context, getWakeSignal func() <-chan struct{}, attempt func() (isComplete bool)) {
+func RunWithRetries(ctx context.Context, getWakeSignal func() <-chan struct{}, attempt func() (isComplete bool)) {
 	for retryDelay := time.Duration(0); ctx.Err() == nil; {
 		wake, startedAt, delay := getWakeSignal(), time.Now(), maxRetryDelay
 		if attempt() {

@@ -1,4 +1,4 @@
-package ingest_test
+package historysync_test
 
 import (
 	"errors"
@@ -10,7 +10,6 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/store/ingest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
@@ -26,13 +25,13 @@ func TestOneProvableRoundSufficesForTheForkSearch(t *testing.T) {
 		handoverRound := branch.HandOver(7, chaintest.NewPairs(1)).Header.Round
 		branch.AddRounds(int(roundCount - handoverRound))
 
-		destination := network.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true}).Store
-		err := ingest.SearchFork(destination, 1, roundCount, func(number uint64) (*chain.Round, error) {
+		destination := newDestination(t, network, network.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true}))
+		err := destination.SearchFork(t.Context(), roundSource{getRound: func(number uint64) (*chain.Round, error) {
 			if number != forkRound && number <= handoverRound+2 {
 				return nil, errors.New("the round is damaged")
 			}
 			return branch.Rounds[number], nil
-		})
+		}}, 2*roundCount)
 		require.ErrorIs(t, err, store.ErrFork, "fork in round %d", forkRound)
 	}
 }

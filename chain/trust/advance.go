@@ -1,0 +1,109 @@
+package trust
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// Advance is a move of the checkpoint whose certificates are verified. Retired keys may have signed them.
+type Advance struct {
+	From, To *Checkpoint
+	// handovers begin the terms that To adds.
+	handovers []*chain.CertifiedHeader
+}
+
+// dropsPendingChange reports whether a committee that was about to retire has not handed over to the approved successor.
+func (a *Advance) dropsPendingChange() bool {
+	from, to := &a.From.Header, &a.To.Header
+	isStillPending := to.PendingCommitteeHash == from.PendingCommitteeHash && to.Round+1 < from.ActivationRound
+	return !from.PendingCommitteeHash.IsZero() && !isStillPending && !a.To.HasCommittee(from.PendingCommitteeHash)
+}
+
+// prepareAdvance verifies the certificates that lead from root to the later header.
+func (v *Verifier) prepareAdvance(ctx context.Context, source Source, root *Checkpoint, header *chain.CertifiedHeader) (*Advance, error) {
+	if root.IsRetired(header.CommitteeHash) {
+		return nil, v.reportConflict(ctx, source, root, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *header})
+	}
+	handovers, err := v.followHandovers(ctx, source, root, header)
+	if err != nil {
+		return nil, err
+	}
+	if len(handovers) > 0 && handovers[0].Round <= root.Header.Round {
+		return nil, v.RaiseFork(ctx, source, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *handovers[0]})
+	}
+
+	if header.IsHandover() {
+		handovers = append(handovers, header)
+	}
+	next := &Checkpoint{
+		FormatVersion: checkpointFormatVersion, Header: header.Header, Certificate: header.Certificate, Terms: slices.Clip(root.Terms),
+	}
+	for _, handover := range handovers {
+		next.Terms = append(next.Terms, Term{handover.Round + 1, handover.NextCommitteeHash})
+	}
+	return &Advance{root, next, handovers}, nil
+}
+
+// CompareHandovers checks the committees of advance against the handovers that another source knows. The error matches ErrRetired
+// if the last committee has handed over, and is a *ForkError if an earlier one has named two successors.
+// After any other error, source has confirmed nothing.
+func (v *Verifier) CompareHandovers(ctx context.Context, source Source, advance *Advance) error {
+	terms := advance.To.Terms[len(advance.From.Terms)-1:]
+	for {
+		page, err := source.GetHandovers(ctx, terms[0].CommitteeHash)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		for index := range page {
+			// Only the retiring keys certify a handover that ends the advance, so its successor alone confirms nothing.
+			last := &advance.To.Header
+			isRival := page[index].CommitteeHash == last.CommitteeHash && page[index].Hash() != last.Hash()
+			if isRival || len(terms) == 1 || page[index].NextCommitteeHash != terms[1].CommitteeHash {
+				return v.reportOtherHandover(ctx, source, advance, terms[0].CommitteeHash, &page[index])
+			}
+			terms = terms[1:]
+		}
+	}
+}
+
+// reportOtherHandover returns the error of CompareHandovers for an unverified handover of a committee, which advance lacks.
+func (v *Verifier) reportOtherHandover(
+	ctx context.Context, source Source, advance *Advance, committeeHash chain.Hash, handover *chain.CertifiedHeader,
+) error {
+	if handover.CommitteeHash != committeeHash || !handover.IsHandover() {
+		return NewUnverifiableError("round %d is no handover of committee %s", handover.Round, committeeHash)
+	}
+	if err := v.VerifyCertificate(ctx, source, handover); err != nil {
+		return err
+	}
+	if next := advance.To.Header.NextCommitteeHash; committeeHash == next || handover.NextCommitteeHash == next {
+		return fmt.Errorf("round %d: %w in round %d, as another endpoint shows", advance.To.Header.Round, ErrRetired, handover.Round)
+	}
+	trusted := advance.To.GetCertifiedHeader()
+	for _, own := range advance.handovers {
+		if own.CommitteeHash == committeeHash {
+			trusted = own
+		}
+	}
+	return v.RaiseFork(ctx, source, &ForkError{Trusted: *trusted, Conflicting: *handover})
+}
+
+// VerifyUnretired checks that header is certified by a committee that the checkpoint does not know as retired.
+// It serves offline readers, which cannot request a proof against their own checkpoint, and does not advance that.
+func (v *Verifier) VerifyUnretired(ctx context.Context, source Source, header *chain.CertifiedHeader) error {
+	if err := v.checkLinks(ctx, source, []*chain.CertifiedHeader{header}); err != nil {
+		return err
+	}
+	root := v.GetCheckpoint()
+	if root.IsRetired(header.CommitteeHash) {
+		return fmt.Errorf("round %d: %w", header.Round, ErrRetired)
+	}
+	_, err := v.prepareAdvance(ctx, source, root, header)
+	if err != nil || root.Header.Height == 0 || header.Supersedes(&root.Header) || chain.CheckSameChain(&root.Header, &header.Header) == nil {
+		return err
+	}
+	return v.reportConflict(ctx, source, root, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *header})
+}

@@ -1,0 +1,178 @@
+package trust
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// checkpointFormatVersion 2 adds the certificate to format 1.
+const checkpointFormatVersion = 2
+
+// Checkpoint is a root of trust that is newer than the genesis file. It is immutable.
+type Checkpoint struct {
+	FormatVersion int `json:"format_version"`
+	// Header is the newest verified header.
+	Header chain.Header `json:"header"`
+	// Certificate is kept as one half of the proof of a fork. It is zero in format 1.
+	Certificate chain.Certificate `json:"certificate,omitzero"`
+	// Terms lists every committee from genesis to Header.NextCommitteeHash.
+	Terms []Term `json:"terms"`
+	// EarlyRound is the newest round that was verified while it lay in the future, until that round is stale.
+	EarlyRound Arrival `json:"early_round,omitzero"`
+	// Truncation is set until the reader acknowledges it.
+	Truncation *TruncatedError `json:"truncation,omitzero"`
+}
+
+// Term states that a committee certifies the rounds from FirstRound until the next term begins.
+type Term struct {
+	FirstRound    uint64     `json:"first_round"`
+	CommitteeHash chain.Hash `json:"committee_hash"`
+}
+
+// Arrival is the time at which a round was first verified. Its prices, and those of earlier rounds, are at least that old.
+type Arrival struct {
+	Round        uint64 `json:"round"`
+	VerifiedAtMs int64  `json:"verified_at_ms"`
+}
+
+// NewGenesisCheckpoint returns the root of trust of a reader that has verified nothing.
+func NewGenesisCheckpoint(genesis *chain.Genesis) *Checkpoint {
+	return &Checkpoint{FormatVersion: checkpointFormatVersion, Header: *genesis.Header(), Terms: []Term{{1, genesis.Committee.Hash()}}}
+}
+
+// ParseCheckpoint decodes the JSON of a checkpoint, and checks that it belongs to genesis. It does not check its age.
+func ParseCheckpoint(data []byte, genesis *chain.Genesis) (*Checkpoint, error) {
+	var stored struct {
+		Checkpoint
+		// Pending was written by earlier releases of the TypeScript SDK.
+		Pending any `json:"pending"`
+	}
+	if err := chain.UnmarshalStrict(data, &stored); err != nil {
+		return nil, err
+	}
+	if err := stored.validate(genesis); err != nil {
+		return nil, err
+	}
+	return &stored.Checkpoint, nil
+}
+
+// CheckRootAge returns ErrCheckpointExpired if root, a trusted header or genesis.Header(), is older
+// than maxAge at now. Its committee may have retired since then, and could forge its successors.
+func CheckRootAge(genesis *chain.Genesis, root *chain.Header, maxAge time.Duration, now time.Time) error {
+	age := now.Sub(time.UnixMilli(max(genesis.QuoteTimeMs(root), genesis.GenesisTimeMs)))
+	if age <= maxAge {
+		return nil
+	}
+	name := fmt.Sprintf("round %d", root.Round)
+	if root.Round == 0 {
+		name = "the genesis file"
+	}
+	return fmt.Errorf("%w: the root of trust, %s, is %s old and the limit is %s; "+
+		"copy a recent checkpoint file from a client that you trust, or create one from a node that you trust with "+
+		"`oracle checkpoint --trust-expired-checkpoint --url URL --genesis FILE [--checkpoint FILE]`",
+		ErrCheckpointExpired, name, age.Round(time.Second), maxAge)
+}
+
+func (c *Checkpoint) validate(genesis *chain.Genesis) error {
+	switch {
+	case c.FormatVersion < 1 || c.FormatVersion > checkpointFormatVersion:
+		return fmt.Errorf("format_version is %d, expected 1 to %d", c.FormatVersion, checkpointFormatVersion)
+	case c.Header.CheckFormat() != nil:
+		return fmt.Errorf("header: %w", c.Header.CheckFormat())
+	case c.Header.NetworkID != genesis.NetworkID():
+		return fmt.Errorf("header.network_id is %s, the genesis file has %s", c.Header.NetworkID, genesis.NetworkID())
+	case len(c.Terms) == 0 || c.Terms[0] != Term{1, genesis.Committee.Hash()}:
+		return errors.New("terms does not start with the genesis committee in round 1")
+	case c.FindTermIndex(c.Header.Round+1) != len(c.Terms)-1 || c.Terms[len(c.Terms)-1].CommitteeHash != c.Header.NextCommitteeHash:
+		return fmt.Errorf("terms does not end with header.next_committee_hash %s", c.Header.NextCommitteeHash)
+	}
+	for index, term := range c.Terms[1:] {
+		if term.FirstRound <= c.Terms[index].FirstRound {
+			return fmt.Errorf("terms[%d].first_round %d is out of order", index+1, term.FirstRound)
+		}
+	}
+	if expected := c.FindTerm(c.Header.Round).CommitteeHash; c.Header.Round > 0 && c.Header.CommitteeHash != expected {
+		return fmt.Errorf("header.committee_hash is %s, terms has %s in that round", c.Header.CommitteeHash, expected)
+	}
+	if c.Header.CommitteeHash == genesis.Committee.Hash() {
+		return checkStoredCertificate(genesis, genesis.Committee, c.GetCertifiedHeader())
+	}
+	return nil
+}
+
+// checkStoredCertificate detects damage to a header from a file. Format 1 has no certificate.
+func checkStoredCertificate(genesis *chain.Genesis, committee *chain.Committee, header *chain.CertifiedHeader) error {
+	if len(header.Certificate.Signers) == 0 {
+		return nil
+	}
+	if err := header.Verify(genesis.NetworkID(), committee, &header.Certificate); err != nil {
+		return fmt.Errorf("the file is damaged, replace it with a trusted copy: %w", err)
+	}
+	return nil
+}
+
+// FindTerm returns the newest known term that began by round.
+func (c *Checkpoint) FindTerm(round uint64) Term { return c.Terms[c.FindTermIndex(round)] }
+
+// FindTermIndex returns the index in Terms of FindTerm.
+func (c *Checkpoint) FindTermIndex(round uint64) int {
+	return sort.Search(len(c.Terms)-1, func(index int) bool { return c.Terms[index+1].FirstRound > round })
+}
+
+// HasCommittee reports whether the committee with the given hash has a term.
+func (c *Checkpoint) HasCommittee(hash chain.Hash) bool {
+	return slices.ContainsFunc(c.Terms, func(term Term) bool { return term.CommitteeHash == hash })
+}
+
+// GetCertifiedHeader returns a copy of the header with its certificate.
+func (c *Checkpoint) GetCertifiedHeader() *chain.CertifiedHeader {
+	return &chain.CertifiedHeader{Header: c.Header, HeaderHash: c.Header.Hash(), Certificate: c.Certificate}
+}
+
+// CheckHeader returns an error if header contradicts the checkpoint. It does not verify a
+// certificate, and accepts any later header of a committee that the checkpoint does not know.
+func (c *Checkpoint) CheckHeader(header *chain.Header) error {
+	if err := c.checkCommittee(header); err != nil {
+		return err
+	}
+	if header.Round <= c.Header.Round && header.NextCommitteeHash != c.FindTerm(header.Round+1).CommitteeHash {
+		return fmt.Errorf("round %d has next_committee_hash %s, which contradicts the verified handovers",
+			header.Round, header.NextCommitteeHash)
+	}
+	return chain.CheckSameChain(&c.Header, header)
+}
+
+// checkCommittee returns an error if no certificate can place header on the chain of the checkpoint.
+func (c *Checkpoint) checkCommittee(header *chain.Header) error {
+	isActive := header.CommitteeHash == c.FindTerm(header.Round).CommitteeHash && !c.Header.Retires(header)
+	isUnknownSuccessor := header.Round > c.Header.Round && !c.HasCommittee(header.CommitteeHash)
+	switch {
+	case header.Round == 0 || header.Round > chain.MaxRound:
+		return fmt.Errorf("round is %d, expected 1 to %d", header.Round, uint64(chain.MaxRound))
+	case header.NetworkID != c.Header.NetworkID:
+		return fmt.Errorf("round %d has network_id %s, the genesis file has %s", header.Round, header.NetworkID, c.Header.NetworkID)
+	case !isActive && !isUnknownSuccessor:
+		return fmt.Errorf("round %d has committee_hash %s, which is not active in that round", header.Round, header.CommitteeHash)
+	}
+	return nil
+}
+
+// IsRetired reports whether the committee with the given hash has handed over by the checkpoint's header.
+func (c *Checkpoint) IsRetired(hash chain.Hash) bool {
+	return hash != c.Header.NextCommitteeHash && c.HasCommittee(hash)
+}
+
+// FindHandoverRound returns the last round of the committee with the given hash, or 0 unless that has retired.
+func (c *Checkpoint) FindHandoverRound(hash chain.Hash) uint64 {
+	for index, next := range c.Terms[1:] {
+		if c.Terms[index].CommitteeHash == hash {
+			return next.FirstRound - 1
+		}
+	}
+	return 0
+}

@@ -1,0 +1,78 @@
+package trust
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// GetFork returns the *ForkError that has stopped the verifier, or nil.
+func (v *Verifier) GetFork() error {
+	if fork := v.fork.Load(); fork != nil {
+		return fork
+	}
+	return nil
+}
+
+// RestoreFork stops the verifier with a fork that another process has proven.
+func (v *Verifier) RestoreFork(fork *ForkError) { v.fork.CompareAndSwap(nil, fork) }
+
+// reportConflict takes an unverified header that is not on the chain of root, with the evidence for that. It raises the fork alarm if
+// a committee that has not retired certified the header, and else returns why the header is refused.
+func (v *Verifier) reportConflict(ctx context.Context, source Source, root *Checkpoint, conflict *ForkError) error {
+	header := &conflict.Conflicting
+	var err error
+	switch {
+	case root.Header.Supersedes(&header.Header):
+		err = NewUnverifiableError("round %d is not in the chain after restart %d", header.Round, root.Header.Incarnation)
+	case !root.HasCommittee(header.CommitteeHash):
+		_, err = v.followHandovers(ctx, source, root, header)
+	// A checkpoint that is a handover still rests on the certificate of the committee that it retires.
+	case root.IsRetired(header.CommitteeHash) && (header.Height != root.Header.Height || header.CommitteeHash != root.Header.CommitteeHash):
+		err = fmt.Errorf("round %d is not in the verified chain: %w", header.Round, ErrRetired)
+	default:
+		err = v.VerifyCertificate(ctx, source, header)
+		if err == nil && v.IsStale(root) {
+			err = source.CrossCheck(ctx, &Advance{From: root, To: root})
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return v.RaiseFork(ctx, source, conflict)
+}
+
+// RaiseFork stops the verifier and returns the first *ForkError. The caller has verified fork.Conflicting.
+// fork.Trusted may come from a file, whose damage must not look like a fork, so an invalid certificate of it only refuses the answer.
+func (v *Verifier) RaiseFork(ctx context.Context, source Source, fork *ForkError) (err error) {
+	if len(fork.Trusted.Certificate.Signers) > 0 {
+		committee, err := v.LoadCommittee(ctx, source, fork.Trusted.CommitteeHash)
+		if err != nil {
+			return NewUnverifiableError("the answer contradicts the checkpoint, round %d, which may be damaged: its committee is missing: %s",
+				fork.Trusted.Round, err.Error())
+		}
+		if err := checkStoredCertificate(v.options.Genesis, committee, &fork.Trusted); err != nil {
+			return NewUnverifiableError("the answer contradicts the checkpoint: %w", err)
+		}
+	}
+
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.GetFork() == nil && v.options.SaveFork != nil {
+		err = v.options.SaveFork(fork)
+	}
+	v.RestoreFork(fork)
+	return errors.Join(v.GetFork(), err)
+}
+
+// FindFork verifies headers that are suspected to contradict each other or the checkpoint. It returns the *ForkError, or nil.
+func (v *Verifier) FindFork(ctx context.Context, source Source, headers ...*chain.CertifiedHeader) error {
+	for index := range headers {
+		if _, err := v.VerifyHeaders(ctx, source, headers[index:index+1], Attachments{}); errors.Is(err, ErrFork) {
+			return err
+		}
+	}
+	return nil
+}

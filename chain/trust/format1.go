@@ -1,0 +1,50 @@
+package trust
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// compareFormat1Root checks that source has the header of root, unless it has pruned that round. Format 1 has no proof of descent.
+func (v *Verifier) compareFormat1Root(ctx context.Context, source Source, root *Checkpoint) error {
+	header, err := source.GetFirstHeader(ctx, root.Header.Round)
+	switch {
+	case errors.Is(err, ErrPruned), err == nil && header.Hash() == root.Header.Hash():
+		return nil
+	case err != nil:
+		return fmt.Errorf("%w: no answer for the verified round %d: %s", ErrUnavailable, root.Header.Round, err.Error())
+	case chain.CheckSameChain(&root.Header, &header.Header) == nil:
+		return NewUnverifiableError("answer is for round %d, expected the verified round %d", header.Round, root.Header.Round)
+	}
+	return v.reportConflict(ctx, source, root, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *header})
+}
+
+// acceptFormat1Header checks an earlier header than root, which has no history root, by the certificate of a committee that is still active.
+func (v *Verifier) acceptFormat1Header(ctx context.Context, source Source, root *Checkpoint, header *chain.CertifiedHeader) error {
+	for _, height := range []uint64{header.Height, header.Height - 2, header.Height + 2} {
+		if known, ok := v.format1Headers.Get(height); ok && chain.CheckSameChain(&known.Header, &header.Header) != nil {
+			return v.reportConflict(ctx, source, root, &ForkError{Trusted: known, Conflicting: *header})
+		}
+	}
+	if err := root.CheckHeader(&header.Header); err != nil {
+		return MarkUnverifiable(err)
+	}
+	if genesis, next := v.options.Genesis, root.FindTermIndex(header.Round)+1; next < len(root.Terms) {
+		retiredAtMs := genesis.SampleTimeMs(root.Terms[next].FirstRound)
+		if header.TimestampMs >= retiredAtMs || !v.options.IsExpiredTrusted && genesis.IsStale(retiredAtMs, v.options.Now().UnixMilli()) {
+			return fmt.Errorf("%w: the committee of round %d has retired, and no proof exists until the network publishes format 2",
+				ErrUnavailable, header.Round)
+		}
+	}
+	err := v.VerifyCertificate(ctx, source, header)
+	if err == nil && v.IsStale(root) {
+		err = source.CrossCheck(ctx, &Advance{From: root, To: root})
+	}
+	if err == nil {
+		v.format1Headers.Add(header.Height, *header)
+	}
+	return err
+}

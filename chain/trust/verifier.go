@@ -1,0 +1,234 @@
+package trust
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+const (
+	cachedCommitteeCount = 16
+	cachedHeaderCount    = 4096
+)
+
+// Source supplies the unverified documents that relate a header to the checkpoint.
+type Source interface {
+	GetCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error)
+	// GetHandovers returns the first few consecutive handovers, from the one that the given committee signed on.
+	GetHandovers(ctx context.Context, committeeHash chain.Hash) ([]chain.CertifiedHeader, error)
+	// GetFirstHeader returns the header of the first published round from round on.
+	GetFirstHeader(ctx context.Context, round uint64) (*chain.CertifiedHeader, error)
+	// FindHistoryProof returns the leaf at index under the history root of later.
+	FindHistoryProof(ctx context.Context, later *chain.Header, index uint64) (*chain.HistoryProof, error)
+	// CrossCheck calls Verifier.CompareHandovers for the reader's other sources, and returns the first ErrRetired or ErrFork.
+	CrossCheck(ctx context.Context, advance *Advance) error
+}
+
+// Attachments are the unverified proofs that came with an answer. Each is optional, and saves a request.
+type Attachments struct {
+	// Window ends the history of the answer's last header.
+	Window *chain.HistoryWindow
+	// Proof places that header in the history of Anchor, an earlier result of Verifier.GetCheckpoint.
+	Proof  *chain.HistoryProof
+	Anchor *Checkpoint
+}
+
+// Options configure a Verifier.
+type Options struct {
+	Genesis *chain.Genesis
+	Root    *Checkpoint
+	// MaxAge bounds the age of the checkpoint, unless IsExpiredTrusted is set.
+	MaxAge           time.Duration
+	IsExpiredTrusted bool
+	Now              func() time.Time
+	// SaveFork stores the proof of a fork before any other caller sees it. It may be nil.
+	SaveFork func(*ForkError) error
+}
+
+// Verifier holds one reader's checkpoint, which advances only to a header whose proofs are complete. It is safe for concurrent use.
+type Verifier struct {
+	options Options
+	// mutex guards acknowledgedRestart, and serializes the writes of checkpoint and fork.
+	mutex               sync.Mutex
+	checkpoint          atomic.Pointer[Checkpoint]
+	fork                atomic.Pointer[ForkError]
+	acknowledgedRestart uint64
+
+	committees *lru.Cache[chain.Hash, *chain.Committee]
+	// certificates holds valid certificates by the hash of their header.
+	certificates *lru.Cache[chain.Hash, chain.Certificate]
+	// certificateMutexes let concurrent callers share one pairing check of a header. The first byte of its hash selects one.
+	certificateMutexes [256]sync.Mutex
+	// ancestors holds headers of the checkpoint's chain whose results are certified.
+	ancestors *lru.Cache[ancestorKey, struct{}]
+	// format1Headers holds accepted headers by height, because format 1 shows a fork only between neighbors.
+	format1Headers *lru.Cache[uint64, chain.CertifiedHeader]
+}
+
+// ancestorKey includes the checkpoint's incarnation and format: a restart can drop a header, and format 1 proves no ancestry.
+type ancestorKey struct {
+	hash          chain.Hash
+	incarnation   uint64
+	formatVersion uint16
+}
+
+func (c *Checkpoint) newAncestorKey(hash chain.Hash) ancestorKey {
+	return ancestorKey{hash, c.Header.Incarnation, c.Header.FormatVersion}
+}
+
+// NewVerifier returns a verifier whose checkpoint is options.Root.
+func NewVerifier(options Options) *Verifier {
+	v := &Verifier{options: options}
+	// These fail only for a size below 1.
+	v.committees, _ = lru.New[chain.Hash, *chain.Committee](cachedCommitteeCount)
+	v.certificates, _ = lru.New[chain.Hash, chain.Certificate](cachedHeaderCount)
+	v.ancestors, _ = lru.New[ancestorKey, struct{}](cachedHeaderCount)
+	v.format1Headers, _ = lru.New[uint64, chain.CertifiedHeader](cachedHeaderCount)
+	v.storeCheckpoint(*options.Root)
+	return v
+}
+
+// storeCheckpoint requires the mutex. It updates the early round of checkpoint.
+func (v *Verifier) storeCheckpoint(checkpoint Checkpoint) {
+	genesis, nowMs := v.options.Genesis, v.options.Now().UnixMilli()
+	if round := checkpoint.Header.Round; round > checkpoint.EarlyRound.Round && IsInFuture(genesis, round, nowMs) {
+		checkpoint.EarlyRound = Arrival{round, nowMs}
+	} else if round > checkpoint.EarlyRound.Round && genesis.IsStale(genesis.SampleTimeMs(checkpoint.EarlyRound.Round), nowMs) {
+		checkpoint.EarlyRound = Arrival{}
+	}
+	v.checkpoint.Store(&checkpoint)
+}
+
+// IsInFuture reports whether round is scheduled more than one period plus the tolerated clock skew after nowMs.
+func IsInFuture(genesis *chain.Genesis, round uint64, nowMs int64) bool {
+	return genesis.SampleTimeMs(round)-nowMs > genesis.PeriodMs+genesis.MaxClockSkewMs
+}
+
+// GetCheckpoint returns the current checkpoint.
+func (v *Verifier) GetCheckpoint() *Checkpoint { return v.checkpoint.Load() }
+
+// CheckRoot returns the *ForkError or ErrCheckpointExpired if no further header can be verified, and else nil.
+func (v *Verifier) CheckRoot() error {
+	if fork := v.GetFork(); fork != nil || v.options.IsExpiredTrusted {
+		return fork
+	}
+	return CheckRootAge(v.options.Genesis, &v.GetCheckpoint().Header, v.options.MaxAge, v.options.Now())
+}
+
+// IsStale reports whether the committee of checkpoint may have retired unnoticed.
+func (v *Verifier) IsStale(checkpoint *Checkpoint) bool {
+	genesis := v.options.Genesis
+	return genesis.IsStale(max(genesis.QuoteTimeMs(&checkpoint.Header), genesis.GenesisTimeMs), v.options.Now().UnixMilli())
+}
+
+// IsVerified reports whether a recent call of VerifyHeaders has proven the results of the header with the given hash, and that still holds.
+func (v *Verifier) IsVerified(hash chain.Hash) bool {
+	_, isKnown := v.ancestors.Get(v.GetCheckpoint().newAncestorKey(hash))
+	return isKnown
+}
+
+// VerifyHeaders checks that the one or more headers are consecutive and on the chain of the checkpoint, which it advances to the last.
+// isCertified is false for the base of a restart without its own certificate, whose results prove nothing.
+// It checks only the certificates that these proofs need.
+func (v *Verifier) VerifyHeaders(
+	ctx context.Context, source Source, headers []*chain.CertifiedHeader, attachments Attachments,
+) (isCertified []bool, err error) {
+	if err := v.checkLinks(ctx, source, headers); err != nil {
+		return nil, err
+	}
+	root, needsCertificate, err := v.verifyLastHeader(ctx, source, headers, attachments)
+	if err := cmp.Or(err, v.GetFork()); err != nil {
+		return nil, err
+	}
+
+	isCertified = make([]bool, len(headers))
+	isProven := root.Header.FormatVersion != chain.Format1 || root.Header.Round == headers[len(headers)-1].Round
+	for index := len(headers) - 1; index >= 0; index-- {
+		header := headers[index]
+		isCertified[index] = !needsCertificate || header.Certificate.Kind != chain.Restart
+		if needsCertificate {
+			if err := v.VerifyCertificate(ctx, source, header); err != nil {
+				return nil, err
+			}
+		}
+		if isCertified[index] && isProven {
+			v.ancestors.Add(root.newAncestorKey(header.HeaderHash), struct{}{})
+		}
+		needsCertificate = header.FollowsRestart()
+	}
+	return isCertified, nil
+}
+
+// checkLinks checks the form of headers, and that each extends the one before it.
+func (v *Verifier) checkLinks(ctx context.Context, source Source, headers []*chain.CertifiedHeader) error {
+	if err := v.CheckRoot(); err != nil {
+		return err
+	}
+	for index, header := range headers {
+		if err := v.checkForm(header); err != nil {
+			return MarkUnverifiable(err)
+		}
+		if index == 0 {
+			continue
+		}
+		if err := header.CheckParent(&headers[index-1].Header); err != nil {
+			return cmp.Or(v.FindFork(ctx, source, headers[index-1], header), MarkUnverifiable(err))
+		}
+	}
+	return nil
+}
+
+func (v *Verifier) checkForm(header *chain.CertifiedHeader) error {
+	switch networkID := v.GetCheckpoint().Header.NetworkID; {
+	case header.CheckFormat() != nil:
+		return header.CheckFormat()
+	case header.Round == 0 || header.Round > chain.MaxRound:
+		return fmt.Errorf("round is %d, expected 1 to %d", header.Round, uint64(chain.MaxRound))
+	case header.NetworkID != networkID:
+		return fmt.Errorf("round %d has network_id %s, the genesis file has %s", header.Round, header.NetworkID, networkID)
+	}
+	return header.CheckHash()
+}
+
+// verifyLastHeader returns a checkpoint whose chain holds the last of the linked headers, and whether only its own certificate
+// proves its results.
+func (v *Verifier) verifyLastHeader(
+	ctx context.Context, source Source, headers []*chain.CertifiedHeader, attachments Attachments,
+) (root *Checkpoint, needsCertificate bool, err error) {
+	last := headers[len(headers)-1]
+	for root = v.GetCheckpoint(); last.Round > root.Header.Round; root = v.GetCheckpoint() {
+		next, err := v.proveDescendant(ctx, source, root, headers, attachments.Window)
+		if err != nil {
+			return nil, false, err
+		}
+		// Nodes serve their newest certified round as the latest one, which must not look like a replay.
+		if last.Certificate.Kind == chain.Restart || v.replaceCheckpoint(root, *next) {
+			return next, true, nil
+		}
+	}
+	needsCertificate, err = v.proveAncestor(ctx, source, root, last, attachments)
+	return root, needsCertificate, err
+}
+
+// replaceCheckpoint stores next, unless a concurrent call has advanced the checkpoint beyond root.
+func (v *Verifier) replaceCheckpoint(root *Checkpoint, next Checkpoint) (isReplaced bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	current := v.GetCheckpoint()
+	if current.Header.Round != root.Header.Round {
+		return false
+	}
+	if next.Header.FormatVersion == chain.Format1 {
+		v.format1Headers.Add(next.Header.Height, *next.GetCertifiedHeader())
+	}
+	next.Truncation = MergeTruncations(current.Truncation, next.Truncation)
+	v.storeCheckpoint(next)
+	return true
+}

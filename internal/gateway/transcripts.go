@@ -1,0 +1,222 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/historysync"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+)
+
+const (
+	// transcriptGracePeriod is how long after a round a request waits for its transcript.
+	transcriptGracePeriod  = 4 * time.Second
+	transcriptPollInterval = 5 * time.Millisecond
+	// transcriptBatchSize bounds the transcripts in memory.
+	transcriptBatchSize = 16
+	backfillWindowSize  = 256
+	// fullScanInterval separates the searches for transcripts that were deleted from the disk.
+	fullScanInterval = 6 * time.Hour
+)
+
+// awaitTranscript waits for a transcript that is probably on its way.
+func (g *gateway) awaitTranscript(ctx context.Context, round uint64) {
+	deadline, latest := g.lastDelivery.Load().storedAt.Add(transcriptGracePeriod), g.store.LatestHeader().Round
+	for round <= latest && round+bulkRoundCount > latest && !g.store.HasTranscript(round) && time.Now().Before(deadline) {
+		if !ctxtime.Sleep(ctx, transcriptPollInterval) {
+			return
+		}
+	}
+}
+
+// followTranscripts fetches the transcripts of the newest rounds as they arrive. It runs beside
+// fillTranscripts, so that a long backfill does not delay an audit of a new round.
+func (g *gateway) followTranscripts(ctx context.Context) {
+	historysync.RunWithRetries(ctx, g.store.Changed, func() bool {
+		g.waitForCatchUp(ctx)
+		latestHeight := g.store.LatestHeight()
+		return len(g.fetchTranscripts(ctx, g.findMissingTranscripts(subtractRounds(latestHeight+2, bulkRoundCount), latestHeight))) == 0
+	})
+}
+
+// observeHistoryChange makes fillTranscripts search all rounds again. A missing or damaged round hides whether it has a transcript.
+func (g *gateway) observeHistoryChange() {
+	g.hasNewHistory.Store(true)
+	g.historyChanged.Notify()
+}
+
+// fillTranscripts fetches older transcripts, after a start, a catch-up, a backfill or damage.
+func (g *gateway) fillTranscripts(ctx context.Context) {
+	// Every readable, retained round below nextHeight has its transcript.
+	var nextHeight uint64
+	fullScanAt := time.Now().Add(fullScanInterval)
+	historysync.RunWithRetries(ctx, func() <-chan struct{} { return g.historyChanged }, func() bool {
+		g.waitForCatchUp(ctx)
+		if g.hasNewHistory.Swap(false) || time.Now().After(fullScanAt) {
+			nextHeight, fullScanAt = 0, time.Now().Add(fullScanInterval)
+		}
+		nextHeight = slices.Min(append(g.store.TakeDamagedTranscripts(), nextHeight))
+		latestHeight := g.store.LatestHeight()
+		nextHeight = g.backfillTranscripts(ctx, max(nextHeight, g.getFirstTranscriptHeight()), latestHeight)
+		return nextHeight > latestHeight
+	})
+}
+
+// waitForCatchUp gives rounds priority over transcripts.
+func (g *gateway) waitForCatchUp(ctx context.Context) {
+	for wait := g.getLeaseWait(nil); wait > 0 && ctxtime.Sleep(ctx, wait); {
+		wait = g.getLeaseWait(nil)
+	}
+}
+
+// backfillTranscripts works in windows, newest first. After a window of which no upstream has
+// anything, usually because they have pruned it, it asks for two transcripts of each window that
+// lacks all, until one arrives. It returns the lowest height that is still missing, or the one after highHeight.
+func (g *gateway) backfillTranscripts(ctx context.Context, lowHeight, highHeight uint64) uint64 {
+	missingHeight, storedCount, isProbing := highHeight+2, 0, false
+	for ; highHeight >= lowHeight && ctx.Err() == nil; highHeight = subtractRounds(highHeight, backfillWindowSize) {
+		missing := g.findMissingTranscripts(max(lowHeight, subtractRounds(highHeight+2, backfillWindowSize)), highHeight)
+		if len(missing) == 0 {
+			continue
+		}
+		remaining := missing
+		if !isProbing || len(missing) < backfillWindowSize || g.probeTranscripts(ctx, missing) {
+			remaining = g.fetchTranscripts(ctx, missing)
+		}
+		if len(remaining) > 0 {
+			missingHeight = remaining[0].Height
+		}
+		storedCount, isProbing = storedCount+len(missing)-len(remaining), len(remaining) == len(missing)
+	}
+	if storedCount > 0 {
+		g.logger.Info("backfilled transcripts", "count", storedCount)
+	}
+	return missingHeight
+}
+
+// probeTranscripts reports whether an upstream has the newest of missing, or a random one. The newest may exist nowhere.
+func (g *gateway) probeTranscripts(ctx context.Context, missing []*chain.Header) bool {
+	probes := []*chain.Header{missing[rand.N(len(missing)-1)], missing[len(missing)-1]}
+	return len(g.fetchTranscripts(ctx, probes)) < len(probes)
+}
+
+// findMissingTranscripts returns, in increasing order, the readable headers that lack a transcript within retention.
+func (g *gateway) findMissingTranscripts(lowHeight, highHeight uint64) (headers []*chain.Header) {
+	for height := max(lowHeight, g.getFirstTranscriptHeight()); height <= highHeight; height += 2 {
+		round, err := g.store.RoundAtHeight(height)
+		if err == nil && round.IsCertified() && round.Header.Round >= g.store.FirstRetainedRound() && !g.store.HasTranscript(round.Header.Round) {
+			headers = append(headers, new(round.Header))
+		}
+	}
+	return headers
+}
+
+// getFirstTranscriptHeight excludes rounds past their retention, and the checkpoint's own, whose audit would need its parent.
+func (g *gateway) getFirstTranscriptHeight() uint64 {
+	height := g.store.FirstHeight()
+	if height > 2 && height == g.root.Checkpoint.Header.Height {
+		height += 2
+	}
+	if retained, err := g.store.RoundAtOrAfter(g.store.FirstRetainedRound()); err == nil {
+		return max(height, retained.Header.Height)
+	}
+	return height
+}
+
+// fetchTranscripts returns the headers whose transcripts it could not store.
+func (g *gateway) fetchTranscripts(ctx context.Context, headers []*chain.Header) []*chain.Header {
+	for batch := range slices.Chunk(headers, transcriptBatchSize) {
+		// The ranking reports each failure.
+		_ = g.transcriptRanking.FetchFromAny(ctx, g.upstreams, func(ctx context.Context, u *upstream) (int, error) {
+			return len(batch), g.fetchBatch(ctx, u, batch)
+		})
+	}
+	return g.dropStoredTranscripts(headers)
+}
+
+func (g *gateway) dropStoredTranscripts(headers []*chain.Header) []*chain.Header {
+	return slices.DeleteFunc(slices.Clone(headers), func(header *chain.Header) bool { return g.store.HasTranscript(header.Round) })
+}
+
+// fetchBatch stores the transcripts that u has for batch, with one request for each run of consecutive rounds. It fails unless all are stored.
+func (g *gateway) fetchBatch(ctx context.Context, u *upstream, batch []*chain.Header) error {
+	for missing := g.dropStoredTranscripts(batch); len(missing) > 0; {
+		count := 1
+		for count < len(missing) && missing[count].PreviousRound == missing[count-1].Round {
+			count++
+		}
+		err := g.fetchRun(ctx, u, missing[:count])
+		if refusal, ok := errors.AsType[*schema.Error](err); ok && refusal.Code == schema.CodePruned {
+			missing = slices.DeleteFunc(missing[1:], func(header *chain.Header) bool { return header.Round < refusal.NextRound })
+			continue
+		} else if err != nil {
+			return err
+		}
+		missing = missing[count:]
+	}
+	if missing := g.dropStoredTranscripts(batch); len(missing) > 0 {
+		return fmt.Errorf("the transcript of round %d is %w or was never received", missing[0].Round, trust.ErrPruned)
+	}
+	return nil
+}
+
+// fetchRun verifies and stores the transcripts that u has for the consecutive headers.
+func (g *gateway) fetchRun(ctx context.Context, u *upstream, headers []*chain.Header) error {
+	path := apiclient.FormatRangePath(headers[0].Round, len(headers)) + "&transcripts=true"
+	var verifications sync.WaitGroup
+	failures := make([]error, len(headers))
+	err := u.Get(ctx, path, func(response *http.Response) error {
+		frames := apiclient.NewFrameReader(response.Body)
+		for index, header := range headers {
+			committee, err := g.store.Committee(header.CommitteeHash)
+			if err != nil {
+				return err
+			}
+			if _, err := frames.ReadRound(); err != nil {
+				return err
+			}
+			transcript, err := frames.ReadTranscript(committee)
+			if err != nil {
+				return err
+			}
+			if transcript != nil {
+				verifications.Go(func() {
+					if failures[index] = trust.MarkUnverifiable(transcript.Verify(header, committee)); failures[index] == nil {
+						g.storeTranscript(transcript)
+					}
+				})
+			}
+		}
+		frames.WaitForEnd()
+		return nil
+	})
+	verifications.Wait()
+	return errors.Join(append(failures, err)...)
+}
+
+// storeTranscript keeps a transcript that another fetch has stored meanwhile.
+func (g *gateway) storeTranscript(transcript *chain.Transcript) {
+	g.transcriptMutex.Lock()
+	defer g.transcriptMutex.Unlock()
+	if g.store.HasTranscript(transcript.Seal.Round) {
+		return
+	}
+	if err := g.store.PutTranscript(transcript); err != nil {
+		g.storeWarning.Do(func() { g.logger.Error("cannot store a transcript", "error", err) })
+		return
+	}
+	g.metrics.transcripts.Inc()
+}
+
+// subtractRounds returns the height roundCount published rounds below height, or 0.
+func subtractRounds(height, roundCount uint64) uint64 { return height - min(height, 2*roundCount) }

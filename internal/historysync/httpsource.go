@@ -1,0 +1,102 @@
+package historysync
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+)
+
+// maxPageResults bounds the memory of a page that several responses add up to.
+const maxPageResults = 1 << 20
+
+// HTTPSource is a Source over a node's HTTP API.
+type HTTPSource struct{ *apiclient.Client }
+
+// FetchRounds implements Source. After a timeout or an abort, it returns the rounds that have arrived.
+func (s HTTPSource) FetchRounds(ctx context.Context, first Position, limit int) ([]*chain.Round, error) {
+	rounds, err := s.GetRange(ctx, first.Round, limit)
+	if len(rounds) == 0 {
+		return nil, err
+	}
+	return rounds, nil
+}
+
+// FetchRoundsUpTo implements Source. The API only reads forwards, so the start moves past any round that the node lacks.
+func (s HTTPSource) FetchRoundsUpTo(ctx context.Context, last Position, limit int) (page []*chain.Round, _ error) {
+	for from := last.Round - min(last.Round, uint64(limit)) + 1; from <= last.Round; {
+		rounds, err := s.FetchRounds(ctx, Position{Round: from}, int(last.Round-from+1))
+		if err != nil {
+			if page, from = nil, skipRefusedRounds(err, from, last.Round); from > last.Round {
+				return nil, err
+			}
+			continue
+		}
+		rounds = slices.DeleteFunc(rounds, func(round *chain.Round) bool { return round.Header.Round > last.Round })
+		if len(rounds) == 0 || rounds[len(rounds)-1].Header.Round < from+uint64(len(rounds)-1) {
+			return nil, trust.NewUnverifiableError("the range from round %d does not lead to round %d", from, last.Round)
+		}
+		page = keepNewestRounds(append(page, rounds...))
+		from = page[len(page)-1].Header.Round + 1
+	}
+	return page, nil
+}
+
+// skipRefusedRounds returns the next round to request after err for round from. It exceeds lastRound if no request can help.
+func skipRefusedRounds(err error, from, lastRound uint64) uint64 {
+	refusal, _ := errors.AsType[*schema.Error](err)
+	switch apiclient.GetErrorCode(err) {
+	case schema.CodePruned:
+		if refusal.NextRound > from {
+			return refusal.NextRound
+		}
+	case schema.CodeUnavailable, schema.CodeSyncing:
+		return (from+lastRound)/2 + 1
+	}
+	return lastRound + 1
+}
+
+// keepNewestRounds returns the longest suffix of page within maxPageResults.
+func keepNewestRounds(page []*chain.Round) []*chain.Round {
+	resultCount := 0
+	for index, round := range slices.Backward(page) {
+		if resultCount += len(round.Results); resultCount > maxPageResults {
+			return slices.Delete(page, 0, index+1)
+		}
+	}
+	return page
+}
+
+// FetchCommittee implements Source.
+func (s HTTPSource) FetchCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error) {
+	return s.GetCommittee(ctx, hash)
+}
+
+// FetchHandovers implements Source.
+func (s HTTPSource) FetchHandovers(ctx context.Context, committeeHash chain.Hash, limit int) ([]chain.CertifiedHeader, error) {
+	handovers, err := s.GetHandovers(ctx, committeeHash)
+	return handovers[:min(limit, len(handovers))], err
+}
+
+// FetchRestarts implements Source.
+func (s HTTPSource) FetchRestarts(ctx context.Context, afterRound uint64) ([]chain.CertifiedHeader, error) {
+	return s.GetRestarts(ctx, afterRound)
+}
+
+// FetchLeaves implements Source.
+func (s HTTPSource) FetchLeaves(ctx context.Context, end uint64, limit int) (*chain.HistoryWindow, error) {
+	return s.GetHistoryLeaves(ctx, end, limit)
+}
+
+// FetchStatus returns the status of the node, which must belong to the given network.
+func (s HTTPSource) FetchStatus(ctx context.Context, networkID chain.Hash) (*schema.Status, error) {
+	status, err := s.GetStatus(ctx)
+	if err == nil && status.NetworkID != networkID {
+		err = trust.NewUnverifiableError("the node has network_id %s, the genesis file has %s", status.NetworkID, networkID)
+	}
+	return status, err
+}

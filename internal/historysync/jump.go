@@ -1,0 +1,109 @@
+package historysync
+
+import (
+	"context"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
+)
+
+// Jump stores round number of source, with the handovers before it, and leaves the rounds in between to the backfill.
+// It does nothing if that round has format 1 or is near. After an error, the caller can still fetch every round.
+func (s *Syncer) Jump(ctx context.Context, source HTTPSource, number uint64) error {
+	// A store that starts at genesis keeps its first round, since it would count all rounds before its first as pruned.
+	if err := s.CatchUp(ctx, source, 1); err != nil {
+		return err
+	}
+	tip := s.store.LatestHeader()
+	if trusted := &s.root.Checkpoint.Header; trusted.Round > tip.Round {
+		// The checkpoint's round is compared before any later one is stored.
+		number = min(number, trusted.Round)
+	}
+	target, err := fetchRound(ctx, source, Position{Round: number})
+	if err != nil || !verification.IsJumpTarget(tip.Height, target) {
+		return err
+	}
+	if err := s.root.CheckAge(); err != nil {
+		return err
+	}
+	jump := verification.Jump{Round: target}
+	if jump.Handovers, err = s.fetchHandoversUpTo(ctx, source, tip, &target.Header); err != nil {
+		return err
+	}
+	proof, err := source.GetHistoryProof(ctx, target.Header.HistorySize(), tip.HistorySize())
+	if err != nil {
+		return err
+	}
+	jump.Proof = *proof
+	if err := jump.VerifyRound(chain.StandardVerifier{}, tip, s.newCommitteeLoader(ctx, source)); err != nil {
+		return classifyVerificationError(err)
+	}
+	if err := s.storeCommittees(ctx, source, &target.Header); err != nil {
+		return err
+	}
+
+	s.tipMutex.Lock()
+	defer s.tipMutex.Unlock()
+	if s.store.LatestHeader().Hash() != tip.Hash() {
+		return nil
+	}
+	s.options.OnDelivery(source, 1)
+	return s.StoreJump(&jump)
+}
+
+// fetchHandoversUpTo returns the verified handovers between tip and target.
+func (s *Syncer) fetchHandoversUpTo(ctx context.Context, source Source, tip, target *chain.Header) (all []chain.CertifiedHeader, _ error) {
+	for last := tip; last.NextCommitteeHash != target.CommitteeHash; last = &all[len(all)-1].Header {
+		page, err := source.FetchHandovers(ctx, last.NextCommitteeHash, PageSize)
+		if err != nil {
+			return nil, err
+		}
+		page = slices.DeleteFunc(page, func(handover chain.CertifiedHeader) bool { return handover.Height >= target.Height })
+		if len(page) == 0 {
+			return nil, trust.NewUnverifiableError("no handover leads to committee %s of round %d", target.CommitteeHash, target.Round)
+		}
+		if err := verification.VerifyHandovers(chain.StandardVerifier{}, last, page, s.newCommitteeLoader(ctx, source)); err != nil {
+			return nil, classifyVerificationError(err)
+		}
+		all = append(all, page...)
+	}
+	return all, nil
+}
+
+// StoreJump stores a jump that was verified against the newest stored round, and whose committees are stored. It wakes the backfill.
+func (s *Syncer) StoreJump(jump *verification.Jump) error {
+	if err := s.root.CheckRounds(jump.Round); err != nil {
+		return err
+	}
+	for _, handover := range jump.Handovers {
+		if err := s.root.checkHeader(&handover.Header); err != nil {
+			return err
+		}
+	}
+	if err := s.store.JumpTo(jump.Round, jump.Proof); err != nil {
+		return classifyWriteError(err)
+	}
+	s.root.ObserveTip()
+	defer s.gapCreated.Notify()
+	for index := range slices.Backward(jump.Handovers) {
+		if err := s.storeHandover(&jump.Handovers[index]); err != nil {
+			return classifyWriteError(err)
+		}
+	}
+	return nil
+}
+
+// storeHandover stores a handover whose two committees are stored.
+func (s *Syncer) storeHandover(handover *chain.CertifiedHeader) error {
+	previous, err := s.store.Committee(handover.CommitteeHash)
+	if err != nil {
+		return err
+	}
+	next, err := s.store.Committee(handover.NextCommitteeHash)
+	if err != nil {
+		return err
+	}
+	return s.store.PutHandover(handover, previous, next)
+}

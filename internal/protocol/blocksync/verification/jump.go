@@ -1,0 +1,136 @@
+package verification
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// MinJumpRounds is the lag from which a node takes the newest round first, and fetches the rounds before it afterwards.
+const MinJumpRounds = 128
+
+// Jump leads from a tip to a much later round, without the rounds in between.
+type Jump struct {
+	// Handovers are all those between the tip and Round, in order.
+	Handovers []chain.CertifiedHeader
+	Round     *chain.Round
+	// Proof shows the tip in the history of Round.
+	Proof chain.HistoryProof
+}
+
+// IsJumpTarget reports whether a node whose tip has tipHeight should jump to round.
+func IsJumpTarget(tipHeight uint64, round *chain.Round) bool {
+	isFar := round.Header.Height >= tipHeight+2*MinJumpRounds
+	return tipHeight > 0 && isFar && round.Header.FormatVersion != chain.Format1 && round.IsCertified()
+}
+
+// VerifyHandovers checks that handovers end consecutive terms, starting with the term that follows the trusted header last.
+// It calls getCommittee only with hashes that a verified header names.
+func VerifyHandovers(
+	verifier chain.Verifier, last *chain.Header, handovers []chain.CertifiedHeader, getCommittee func(chain.Hash) (*chain.Committee, error),
+) error {
+	for index := range handovers {
+		handover := &handovers[index]
+		if err := handover.CheckHash(); err != nil {
+			return err
+		}
+		if !handover.IsHandover() {
+			return fmt.Errorf("round %d is no handover", handover.Round)
+		}
+		if _, err := verifyInNextTerm(verifier, last, &handover.Header, &handover.Certificate, getCommittee); err != nil {
+			return err
+		}
+		last = &handover.Header
+	}
+	return nil
+}
+
+// VerifyRound checks that Round is certified and descends from tip. Handovers must have passed VerifyHandovers after tip.
+func (j *Jump) VerifyRound(verifier chain.Verifier, tip *chain.Header, getCommittee func(chain.Hash) (*chain.Committee, error)) error {
+	last := tip
+	if count := len(j.Handovers); count > 0 {
+		last = &j.Handovers[count-1].Header
+	}
+	if !j.Round.IsCertified() {
+		return chain.ErrUncertified
+	}
+	committee, err := verifyInNextTerm(verifier, last, &j.Round.Header, &j.Round.Certificate, getCommittee)
+	if err != nil {
+		return err
+	}
+	_, err = j.Round.Header.VerifyAncestor(tip, j.Proof)
+	return errors.Join(err, j.Round.CheckResults(committee))
+}
+
+// verifyJump checks a jump that answers a request for height. The result is empty if the tip has moved since that request.
+func (c Chain) verifyJump(response *wire.SyncResponse, decoded *Response, height uint64) (result Result, err error) {
+	const hashSize = len(chain.Hash{})
+	tip, jump, proof := c.Tip.Header, &Jump{Round: decoded.Rounds[0]}, response.GetJumpProof()
+	if height != tip.Height+2 {
+		return Result{}, nil
+	}
+	if !IsJumpTarget(tip.Height, jump.Round) || jump.Round.Header.Height > c.GetMaxJumpHeight() {
+		return Result{}, fmt.Errorf("round %d is no target of a jump from height %d", jump.Round.Header.Round, tip.Height)
+	}
+	if len(proof)%hashSize != 0 || len(proof) > hashSize*(chain.MaxFrontierLength+1) {
+		return Result{}, fmt.Errorf("the proof of a jump has %d bytes", len(proof))
+	}
+	jump.Proof.Leaf = chain.Hash(proof)
+	for hash := range slices.Chunk(proof[hashSize:], hashSize) {
+		jump.Proof.Path = append(jump.Proof.Path, chain.Hash(hash))
+	}
+	if jump.Handovers, err = DecodeHeaders(response); err != nil {
+		return Result{}, err
+	}
+
+	getCommittee := func(hash chain.Hash) (*chain.Committee, error) { return c.findCommittee(decoded, hash) }
+	if err := VerifyHandovers(c.Verifier, tip, jump.Handovers, getCommittee); err != nil {
+		return Result{}, err
+	}
+	if err := jump.VerifyRound(c.Verifier, tip, getCommittee); err != nil {
+		return Result{}, err
+	}
+	next, err := getCommittee(jump.Round.Header.NextCommitteeHash)
+	if err != nil {
+		return Result{}, err
+	}
+	pending, _ := getCommittee(jump.Round.Header.PendingCommitteeHash) // A missing one is fetched later.
+	result = Result{Rounds: []Round{{Round: jump.Round, Next: next, Pending: pending}}, Jump: jump}
+	for _, handover := range jump.Handovers {
+		committee, _ := getCommittee(handover.NextCommitteeHash) // It has verified the next header.
+		result.JumpCommittees = append(result.JumpCommittees, committee)
+	}
+	return result, nil
+}
+
+// GetMaxJumpHeight lets no jump pass the checkpoint, whose round the node must compare.
+func (c Chain) GetMaxJumpHeight() uint64 {
+	if c.CheckpointHeight > c.Tip.Header.Height {
+		return c.CheckpointHeight
+	}
+	return math.MaxUint64
+}
+
+// verifyInNextTerm checks that header can descend from last, and that the committee which last names has signed it.
+// It returns that committee.
+func verifyInNextTerm(
+	verifier chain.Verifier, last, header *chain.Header, certificate *chain.Certificate,
+	getCommittee func(chain.Hash) (*chain.Committee, error),
+) (*chain.Committee, error) {
+	if header.Height <= last.Height || header.Incarnation < last.Incarnation || chain.CheckSameChain(last, header) != nil {
+		return nil, fmt.Errorf("round %d at height %d cannot follow round %d at height %d", header.Round, header.Height, last.Round, last.Height)
+	}
+	committee, err := getCommittee(last.NextCommitteeHash)
+	if err != nil {
+		return nil, err
+	}
+	claim, err := header.LinkClaim(last.NetworkID, committee, certificate)
+	if err == nil && !verifier.VerifyClaims(claim) {
+		err = fmt.Errorf("certificate of round %d: %w", header.Round, chain.ErrInvalidSignature)
+	}
+	return committee, err
+}
