@@ -12,10 +12,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home/membership"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
@@ -69,7 +69,7 @@ func Load(directory string) (*Home, error) {
 		}
 		home.Seeds = append(home.Seeds, records[0].Address)
 	}
-	home.Genesis, err = client.LoadGenesis(filepath.Join(directory, GenesisFileName))
+	home.Genesis, err = readGenesis(filepath.Join(directory, GenesisFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: copy the network's genesis file there", err)
 	}
@@ -107,4 +107,15 @@ func RenewRecord(directory string) (*membership.Record, error) {
 		return nil, err
 	}
 	return record, jsonfile.Write(path, record, 0o644)
+}
+
+func readGenesis(path string) (genesis *chain.Genesis, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read genesis file: %w", err)
+	}
+	if genesis, err = chain.ParseGenesis(data); err != nil {
+		return nil, fmt.Errorf("genesis file %s: %w", path, err)
+	}
+	return genesis, nil
 }

@@ -204,7 +204,7 @@ func (d *driver) storeRounds(output *replica.Output) error {
 			return err
 		}
 	}
-	if err := d.store.Append(rounds...); err != nil {
+	if err := d.appendRounds(output.Rounds); err != nil {
 		return err
 	}
 	publishedAt := d.options.Now()
@@ -213,6 +213,25 @@ func (d *driver) storeRounds(output *replica.Output) error {
 	runtime.Gosched()
 	d.metrics.observeRounds(rounds, publishedAt)
 	return nil
+}
+
+// appendRounds stores each run of consecutive rounds with one write.
+func (d *driver) appendRounds(rounds []replica.Published) error {
+	var run []*chain.Round
+	for _, published := range rounds {
+		if published.Jump == nil {
+			run = append(run, published.Round)
+			continue
+		}
+		if err := d.store.Append(run...); err != nil {
+			return err
+		}
+		if err := d.syncer.StoreJump(published.Jump); err != nil {
+			return err
+		}
+		run = nil
+	}
+	return d.store.Append(run...)
 }
 
 // sendEnvelopes marshals each message once, whatever the number of its recipients.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -30,7 +31,27 @@ func (r *Replica) loadHistory() error {
 	}
 
 	r.loadCommitteeHistory()
+	r.loadTipHistory()
 	return nil
+}
+
+// tipLoader is a History that can compute the history of a format 1 tip, once it holds every earlier round.
+type tipLoader interface {
+	LoadTip(ctx context.Context) (*chain.Tip, error)
+}
+
+// loadTipHistory reports whether it has given the tip its missing history. It tries once per maxIdle, while the driver backfills.
+func (r *Replica) loadTipHistory() bool {
+	loader, canLoad := r.config.History.(tipLoader)
+	if r.tip.HasHistory() || !canLoad || r.clock.Now < r.nextTipLoadAt {
+		return false
+	}
+	r.nextTipLoadAt = r.clock.Now + maxIdle
+	r.clock.ScheduleAt(r.nextTipLoadAt)
+	if loaded, err := loader.LoadTip(context.Background()); err == nil && loaded.Header.Hash() == r.tip.Header.Hash() {
+		r.tip.History = loaded.History
+	}
+	return r.tip.HasHistory()
 }
 
 // loadRound makes stored the tip, unless one of its committees is unreadable.

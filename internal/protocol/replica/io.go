@@ -6,6 +6,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -105,6 +106,8 @@ type Truncation struct {
 type Published struct {
 	Round      *chain.Round
 	Transcript *chain.Transcript
+	// Jump, if not nil, leads from the previous stored round to Round. The driver backfills the rounds in between.
+	Jump *verification.Jump
 }
 
 // Fork holds a stored round and a peer's round that contradicts it.

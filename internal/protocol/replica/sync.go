@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -49,6 +50,13 @@ func (r *Replica) advanceSync() {
 	needsOutsiders := sync.OnceValue(func() bool {
 		return !r.isCaughtUp || !r.hasResponsiveQuorum()
 	})
+	if r.loadTipHistory() {
+		r.resumeAfterSync()
+	}
+	// Only a History with a history tree can hold a gap.
+	if _, canJump := r.config.History.(blocksync.Prover); canJump {
+		r.syncClient.MaxJumpHeight = r.getKnownChain().GetMaxJumpHeight()
+	}
 	r.syncClient.Advance(r.members, r.tip.Header.Height+heightsPerRound, delay, needsOutsiders)
 
 	r.syncServer.StoredHeight = r.storedHeight
@@ -69,13 +77,41 @@ func (r *Replica) hasResponsiveQuorum() bool {
 	return committee.IsQuorum(committee.SumWeights(r.members.FindResponsive(previousRound)))
 }
 
-func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse) {
-	known := verification.Chain{
-		Tip:          r.tip,
-		Verifier:     r.config.Verifier,
-		GetCommittee: func(hash chain.Hash) *chain.Committee { return r.documents.byHash[hash] },
+func (r *Replica) getKnownChain() verification.Chain {
+	return verification.Chain{
+		CheckpointHeight: r.config.CheckpointHeight,
+		Tip:              r.tip,
+		Verifier:         r.config.Verifier,
+		GetCommittee:     func(hash chain.Hash) *chain.Committee { return r.documents.byHash[hash] },
 	}
-	result := r.syncClient.Receive(r.members, p, response, known)
+}
+
+// publishJump moves the tip to the verified round of result. Its proof is for the tip, which must be the newest stored round.
+func (r *Replica) publishJump(result verification.Result) {
+	if r.syncClient.MaxJumpHeight == 0 || r.storedHeight != r.tip.Header.Height {
+		return
+	}
+	synced, committee := result.Rounds[0], r.tip.Committee
+	for _, committee = range append([]*chain.Committee{committee}, result.JumpCommittees...) {
+		r.addDocument(committee)
+		r.documents.wasMember = r.documents.wasMember || committee.FindMember(r.key) >= 0
+	}
+	r.addDocument(synced.Next)
+	if synced.Pending != nil {
+		r.addDocument(synced.Pending)
+	}
+	r.output.Rounds = append(r.output.Rounds, Published{Round: synced.Round, Jump: result.Jump})
+	r.tipRound, r.storedHeight = synced.Round, synced.Round.Header.Height
+	r.tip = chain.NewTip(r.config.Genesis, synced.Round, committee, synced.Next)
+	r.resumeAfterSync()
+}
+
+func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse) {
+	result := r.syncClient.Receive(r.members, p, response, r.getKnownChain())
+	if result.Jump != nil {
+		r.publishJump(result)
+		return
+	}
 	if result.Fork != nil {
 		r.output.Forks = append(r.output.Forks, Fork{Own: r.tipRound, Other: result.Fork})
 	}
@@ -100,7 +136,10 @@ func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse
 		}
 		r.publish(Published{Round: synced.Round, Transcript: synced.Transcript})
 	}
+	r.resumeAfterSync()
+}
 
+func (r *Replica) resumeAfterSync() {
 	r.enterSealHeight()
 	if r.pacer.OwnTick() >= r.tip.MinRound() && !r.isBehind() {
 		r.requestState()
