@@ -42,6 +42,9 @@ func (s *Server) serveAverage(w http.ResponseWriter, r *request) error {
 			if pairIndex >= 0 {
 				price, wasListed = round.Results[pairIndex].Price, true
 			}
+			if !round.IsCertified() {
+				price = chain.NoPrice
+			}
 			averager.AddRound(&round.Header, price, pairIndex >= 0)
 			return nil
 		})

@@ -66,7 +66,7 @@ func (s staleness) getObjectEnd() string {
 // for the length, and ignores a failed write, which means that the client has gone.
 func writeValue(w http.ResponseWriter, r *request, contentType []string, round *encodedRound, age staleness, write func(*bodyWriter)) {
 	header := w.Header()
-	header["Cache-Control"] = cacheForever
+	header["Cache-Control"] = r.getFinalCacheControl()
 	if age != historical {
 		tag := round.getEntityTags()[age]
 		header["Etag"], header["Cache-Control"] = tag, cacheRevalidate
@@ -84,6 +84,14 @@ func writeValue(w http.ResponseWriter, r *request, contentType []string, round *
 	if r.Method != http.MethodHead {
 		_ = writeBuffered(w, write)
 	}
+}
+
+// getFinalCacheControl returns the Cache-Control of an answer whose rounds are final.
+func (r *request) getFinalCacheControl() []string {
+	if r.query.Has("tree_size") {
+		return cacheBriefly
+	}
+	return cacheForever
 }
 
 // isNotModified applies the weak comparison of RFC 9110, section 13.1.2. tags holds at most one tag.

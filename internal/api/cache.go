@@ -27,6 +27,9 @@ type encodedRound struct {
 	// getPairTable returns the slots of getPairJSON.
 	getPairTable func() []atomic.Pointer[[]byte]
 	listingsJSON atomic.Pointer[[]byte]
+	window       atomic.Pointer[encodedWindow]
+	// revision is the store's, from before a cached round was read.
+	revision uint64
 	// findIndexedPath is nil for a round that many requests share, whose whole tree is cheaper.
 	findIndexedPath func(pairIndex int) []chain.Hash
 }
@@ -56,6 +59,9 @@ func (e *encodedRound) getPairJSON(pairIndex int) []byte {
 		return *fragment
 	}
 	result := schema.NewPairResult(e.committee.Pairs[pairIndex], e.Results[pairIndex])
+	if e.Header.FormatVersion == chain.Format1 {
+		result.PairIndex, result.PairCount = pairIndex, len(e.Results)
+	}
 	if e.findIndexedPath != nil {
 		result.MerklePath = e.findIndexedPath(pairIndex)
 	}
@@ -95,34 +101,42 @@ type roundCache struct {
 	recent   *lru.Cache[uint64, *encodedRound]
 }
 
-// getLatest returns nil if the store is empty.
+// getLatest returns nil if the store has no certified round.
 func (c *roundCache) getLatest() (*encodedRound, error) {
-	if cached := c.latest.Load(); cached != nil && cached.Header.Height == c.store.LatestHeight() {
+	if cached := c.latest.Load(); cached.isAt(c.store.GetRevision(), c.store.LatestHeight()) {
 		return cached, nil
 	}
 	c.latestMutex.Lock()
 	defer c.latestMutex.Unlock()
-	round, cached := c.store.Latest(), c.latest.Load()
-	if round == nil || cached != nil && cached.Header.Height == round.Header.Height {
+	revision, round := c.store.GetRevision(), c.store.LatestCertified()
+	if round == nil {
+		return nil, nil
+	}
+	if cached := c.latest.Load(); cached.isAt(revision, round.Header.Height) {
 		return cached, nil
 	}
-	encoded, err := c.addRound(round)
+	encoded, err := c.addRound(revision, round)
 	if err == nil {
 		c.latest.Store(encoded)
 	}
 	return encoded, err
 }
 
+func (e *encodedRound) isAt(revision, height uint64) bool {
+	return e != nil && e.revision == revision && e.Header.Height == height
+}
+
 // loadAtOrAfter returns the first published round from number on. It may read the disk.
 func (c *roundCache) loadAtOrAfter(number uint64) (*encodedRound, error) {
-	if cached, ok := c.recent.Get(number); ok {
+	revision := c.store.GetRevision()
+	if cached, ok := c.recent.Get(number); ok && cached.revision == revision {
 		return cached, nil
 	}
 	round, err := c.store.RoundAtOrAfter(number)
 	if err != nil {
 		return nil, err
 	}
-	return c.addRound(round)
+	return c.addRound(revision, round)
 }
 
 // readAtHeight bypasses the cache, which a range would flush, and encodes the selected parts.
@@ -149,19 +163,21 @@ func (c *roundCache) readRound(height uint64) (*chain.Round, *chain.Committee, e
 }
 
 // encodeRound returns the cached encoding of round, or a new one.
-func (c *roundCache) encodeRound(round *chain.Round) (*encodedRound, error) {
-	if cached, ok := c.recent.Peek(round.Header.Round); ok {
+func (c *roundCache) encodeRound(revision uint64, round *chain.Round) (*encodedRound, error) {
+	if cached, _ := c.recent.Peek(round.Header.Round); cached.isAt(revision, round.Header.Height) {
 		return cached, nil
 	}
 	committee, err := c.store.GetCommitteeOfRound(&round.Header)
 	if err != nil {
 		return nil, err
 	}
-	return newEncodedRound(round, committee), nil
+	encoded := newEncodedRound(round, committee)
+	encoded.revision = revision
+	return encoded, nil
 }
 
-func (c *roundCache) addRound(round *chain.Round) (*encodedRound, error) {
-	encoded, err := c.encodeRound(round)
+func (c *roundCache) addRound(revision uint64, round *chain.Round) (*encodedRound, error) {
+	encoded, err := c.encodeRound(revision, round)
 	if err == nil {
 		c.recent.Resize(1 + c.capacity*referencePairCount/max(referencePairCount, len(round.Results)))
 		c.recent.Add(round.Header.Round, encoded)

@@ -31,6 +31,8 @@ type termIndex struct {
 	// hasGap is true if damaged rounds may hide a handover. extendedAt is the time of the last step.
 	hasGap     bool
 	extendedAt time.Time
+	// revision and firstHeight are the store's, from before the first step.
+	revision, firstHeight uint64
 }
 
 func (t *termIndex) hasAllListings() bool { return t.oldestHash.IsZero() && !t.hasGap }
@@ -112,14 +114,16 @@ func newCommitteeHistory(options *Options, workers *httpserver.Workers) *committ
 }
 
 func (h *committeeHistory) newIndex() *termIndex {
-	index := &termIndex{committee: h.genesis.Committee, listings: map[string]listing{}}
+	index := &termIndex{committee: h.genesis.Committee, listings: map[string]listing{},
+		revision: h.store.GetRevision(), firstHeight: h.store.FirstHeight()}
 	index.addListings(h.genesis.Committee, 1)
 	return index
 }
 
 // loadIndex returns an index that covers every round stored before the call.
 func (h *committeeHistory) loadIndex(ctx context.Context) (*termIndex, error) {
-	if index := h.index.Load(); index.hasGap && h.now().Sub(index.extendedAt) > gapRetryInterval {
+	if index := h.index.Load(); index.hasGap && h.now().Sub(index.extendedAt) > gapRetryInterval ||
+		index.revision != h.store.GetRevision() || index.firstHeight != h.store.FirstHeight() {
 		h.index.CompareAndSwap(index, h.newIndex())
 	}
 	for {

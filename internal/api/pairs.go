@@ -12,7 +12,7 @@ import (
 )
 
 func (s *Server) servePairs(w http.ResponseWriter, r *request) error {
-	minRound := r.getRoundBound("min_round")
+	minRound, requested := r.getRoundBound("min_round"), r.getRepresentation()
 	if r.err != nil {
 		return r.err
 	}
@@ -43,10 +43,12 @@ func (s *Server) servePairs(w http.ResponseWriter, r *request) error {
 			return err
 		}
 	}
+	ancestry := s.encodeWindow(round, requested)
 	writeValue(w, r, contentJSON, round, age, func(body *bodyWriter) {
 		body.writeBytes(round.getHeaderJSON())
 		body.writeText(`,"pairs":`)
 		body.writeBytes(*listings)
+		body.writeBytes(ancestry)
 		body.writeText(age.getObjectEnd())
 	})
 	return nil

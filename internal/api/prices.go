@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,17 @@ type selectedRound struct {
 	mayBeSuperseded bool
 	// extraFields is JSON text that follows the other fields of the answer.
 	extraFields []byte
+	// next is the successor that proves an answer for a time, or nil.
+	next *chain.Header
+}
+
+// encodeAncestry returns the JSON fields that answer proof=true and tree_size for round.
+func (s *Server) encodeAncestry(ctx context.Context, round selectedRound, requested representation) []byte {
+	proof := s.encodeHistoryProof(ctx, cmp.Or(round.next, &round.Header), requested)
+	if round.age == historical {
+		return proof
+	}
+	return append(proof, s.encodeWindow(round.encodedRound, requested)...)
 }
 
 // selectRound also returns the first error in the parameters that the caller has parsed.
@@ -46,7 +58,7 @@ func (s *Server) selectRound(r *request, pairs []string) (selected selectedRound
 
 // loadRoundAtTime answers like a read of the latest value until a later round proves the answer final.
 func (s *Server) loadRoundAtTime(r *request, timeMs int64, parts representation) (selected selectedRound, err error) {
-	for s.store.LatestHeader().TimestampMs <= timeMs {
+	for s.getServedHeader().TimestampMs <= timeMs {
 		selected.encodedRound, selected.age, err = s.getLatestRound(0)
 		if err != nil {
 			return selected, err
@@ -61,6 +73,7 @@ func (s *Server) loadRoundAtTime(r *request, timeMs int64, parts representation)
 	}
 	selected.age = historical
 	err = s.workers.RunStep(r.Context(), func() error {
+		revision := s.store.GetRevision()
 		round, err := s.store.RoundAtTime(timeMs)
 		if err != nil {
 			return err
@@ -72,7 +85,8 @@ func (s *Server) loadRoundAtTime(r *request, timeMs int64, parts representation)
 		// The age at timeMs is final too, so the answer stays historical for caches.
 		nextJSON := encodeJSON(chain.NewCertifiedHeader(next))
 		selected.extraFields = fmt.Appendf(nil, `,"next":%s,"stale":%t`, nextJSON, s.isStaleAt(&round.Header, timeMs))
-		selected.encodedRound, err = s.rounds.encodeRound(round)
+		selected.next = &next.Header
+		selected.encodedRound, err = s.rounds.encodeRound(revision, round)
 		if err == nil {
 			selected.encodeParts(parts)
 		}
@@ -86,6 +100,7 @@ func (s *Server) servePrice(w http.ResponseWriter, r *request) error {
 	if isLastPriced {
 		r.checkExclusive("time_ms", "last_priced")
 	}
+	requested := r.getRepresentation()
 	round, err := s.selectRound(r, []string{pair})
 	if err != nil {
 		return err
@@ -102,11 +117,13 @@ func (s *Server) servePrice(w http.ResponseWriter, r *request) error {
 		return s.explainUnlisted(r.Context(), pair, round)
 	}
 	fields := round.getPairJSON(pairIndex)
+	ancestry := s.encodeAncestry(r.Context(), round, requested)
 	writeValue(w, r, contentJSON, tagged, round.age, func(body *bodyWriter) {
 		body.writeBytes(round.getHeaderJSON())
 		body.writeText(",")
 		body.writeBytes(fields[1 : len(fields)-1])
 		body.writeBytes(round.extraFields)
+		body.writeBytes(ancestry)
 		body.writeText(round.age.getObjectEnd())
 	})
 	return nil
@@ -189,6 +206,7 @@ func (s *Server) explainUnlisted(ctx context.Context, pair string, selected sele
 
 func (s *Server) serveRate(w http.ResponseWriter, r *request) error {
 	pair := r.parsePair(r.PathValue("pair"))
+	requested := r.getRepresentation()
 	round, err := s.selectRound(r, []string{})
 	if err != nil {
 		return err
@@ -215,10 +233,12 @@ func (s *Server) serveRate(w http.ResponseWriter, r *request) error {
 	if err != nil {
 		return err
 	}
+	ancestry := s.encodeAncestry(r.Context(), round, requested)
 	writeValue(w, r, contentJSON, round.encodedRound, round.age, func(body *bodyWriter) {
 		body.writeOpenRound(round.encodedRound, legs, nil)
 		body.writeBytes(rateField)
 		body.writeBytes(round.extraFields)
+		body.writeBytes(ancestry)
 		body.writeText(round.age.getObjectEnd())
 	})
 	return nil

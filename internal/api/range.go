@@ -65,7 +65,7 @@ func processChunks[T any](
 
 // findHeightAtTime returns the height of the newest round up to timeMs, or 0 if the chain starts later.
 func (s *Server) findHeightAtTime(timeMs int64) (uint64, error) {
-	round, err := s.store.RoundAtTime(timeMs)
+	round, err := s.store.RoundAtOrBeforeTime(timeMs)
 	if errors.Is(err, store.ErrBeforeFirstRound) {
 		return 0, nil
 	} else if err != nil {
@@ -83,7 +83,7 @@ type rangeQuery struct {
 // findSpan reports isFinal if later rounds cannot change the span.
 func (s *Server) findSpan(query rangeQuery) (span heightSpan, isFinal bool, err error) {
 	// A round that is appended during the searches must not count as found by them.
-	latest := s.store.LatestHeader()
+	latest := s.getServedHeader()
 	var firstHeight uint64
 	if query.fromMs != noTime {
 		firstHeight, err = s.findHeightAtTime(query.fromMs)
@@ -129,7 +129,7 @@ func (s *Server) serveRange(w http.ResponseWriter, r *request) error {
 }
 
 func (s *Server) respondWithRange(w http.ResponseWriter, r *request, query rangeQuery, selected representation) error {
-	latestTimestampMs := s.store.LatestHeader().TimestampMs
+	latestTimestampMs := s.getServedHeader().TimestampMs
 	var span heightSpan
 	var isFinal bool
 	err := s.workers.RunStep(r.Context(), func() (err error) {
@@ -153,7 +153,7 @@ func (s *Server) respondWithRange(w http.ResponseWriter, r *request, query range
 	}
 	cacheControl := cacheNever
 	if isFinal && !selected.withTranscripts {
-		cacheControl = cacheForever
+		cacheControl = r.getFinalCacheControl()
 	}
 	setStreamedHeaders(w, r, selected.getContentType(), cacheControl)
 	if r.Method != http.MethodHead && s.writeRange(r.Context(), w, span, selected) != nil {
@@ -199,17 +199,24 @@ func (s *Server) writeRange(ctx context.Context, w http.ResponseWriter, span hei
 		parallelism = 2 * s.options.Limits.Workers
 	}
 	_, _ = w.Write([]byte(prefix)) // A failure repeats in the next write.
+	hasLeadingComma := !selected.isBinary
 	err := processChunks(span, chunkSize, parallelism,
-		func(chunk heightSpan) ([]byte, error) { return s.encodeChunk(ctx, chunk, span.firstHeight, selected) },
-		func(encoded []byte) error { _, err := w.Write(encoded); return err })
+		func(chunk heightSpan) ([]byte, error) { return s.encodeChunk(ctx, chunk, span, selected) },
+		func(encoded []byte) error {
+			if hasLeadingComma && len(encoded) > 0 {
+				encoded, hasLeadingComma = encoded[1:], false
+			}
+			_, err := w.Write(encoded)
+			return err
+		})
 	if err == nil {
 		_, err = w.Write([]byte(suffix))
 	}
 	return err
 }
 
-// encodeChunk requires a chunk of one round if transcripts are selected.
-func (s *Server) encodeChunk(ctx context.Context, chunk heightSpan, rangeStartHeight uint64, selected representation) ([]byte, error) {
+// encodeChunk puts a comma before each JSON round. It requires a chunk of one round if transcripts are selected.
+func (s *Server) encodeChunk(ctx context.Context, chunk, span heightSpan, selected representation) ([]byte, error) {
 	rounds := make([]*encodedRound, chunk.count)
 	err := s.workers.RunStep(ctx, func() (err error) {
 		for index := range chunk.count {
@@ -228,12 +235,19 @@ func (s *Server) encodeChunk(ctx context.Context, chunk heightSpan, rangeStartHe
 			return nil, err
 		}
 	}
+	ancestry := make([][]byte, len(rounds))
+	if last := len(rounds) - 1; rounds[last].Header.Height == span.getHeight(span.count-1) {
+		ancestry[last] = s.encodeHistoryProof(ctx, &rounds[last].Header, selected)
+	}
 	write := func(body *bodyWriter) {
-		for _, round := range rounds {
-			if !selected.isBinary && round.Header.Height > rangeStartHeight {
+		for position, round := range rounds {
+			if !selected.includesRound(round.Round) {
+				continue
+			}
+			if !selected.isBinary {
 				body.writeText(",")
 			}
-			body.writeRound(round, selected, index, historical)
+			body.writeRound(round, selected, index, historical, ancestry[position])
 		}
 	}
 	var counter bodyWriter

@@ -142,6 +142,9 @@ func (r *request) parseHash(name, text string) (hash chain.Hash) {
 type representation struct {
 	isBinary        bool
 	withTranscripts bool
+	// withProof asks for history windows and uncertified bases. treeSize, if not 0, asks for a proof in that history tree.
+	withProof bool
+	treeSize  uint64
 	// pairs is nil for whole rounds.
 	pairs []string
 }
@@ -166,6 +169,7 @@ func (r representation) isSmallRange(roundCount uint64) bool {
 
 func (r *request) getRepresentation() representation {
 	selected := representation{
+		withProof: r.getSwitch("proof", "false", "true"), treeSize: r.getInteger("tree_size", 0, chain.MaxRound-1, 0),
 		isBinary: r.getSwitch("format", "json", "binary"), withTranscripts: r.getSwitch("transcripts", "false", "true"),
 	}
 	if r.query.Has("pairs") {
@@ -173,6 +177,9 @@ func (r *request) getRepresentation() representation {
 	}
 	if selected.isBinary && selected.pairs != nil {
 		r.recordError("pairs needs format=json: a binary round is always whole")
+	}
+	if selected.isBinary && selected.treeSize != 0 {
+		r.recordError("tree_size needs format=json: request /v1/history/{tree_size}/{index} for a binary round")
 	}
 	if selected.withTranscripts && !selected.isBinary {
 		r.recordError("transcripts=true needs format=binary")

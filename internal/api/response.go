@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/api/httpserver"
@@ -58,7 +59,15 @@ func (s *Server) classifyError(r *request, err error) *apiError {
 	if skipped, ok := errors.AsType[*store.SkippedError](err); ok {
 		return &apiError{http.StatusGone, schema.Error{Code: schema.CodeSkipped, Message: skipped.Error(), NextRound: skipped.NextRound}}
 	}
+	if unknown, ok := errors.AsType[*store.UnknownError](err); ok {
+		return &apiError{http.StatusGone, schema.Error{Code: schema.CodeUnknown, Message: unknown.Error(), NextRound: unknown.NextRound}}
+	}
 	switch {
+	case errors.Is(err, store.ErrMissing), errors.Is(err, store.ErrHistoryMissing):
+		return errSyncing
+	case errors.Is(err, store.ErrNotPublished) && strings.HasPrefix(r.Pattern, "/v1/history/"):
+		return newError(http.StatusServiceUnavailable, schema.CodeBehind, "this node's history has %d leaves",
+			s.store.LatestHeader().HistorySize())
 	case errors.Is(err, store.ErrNotPublished) && !r.wasRecovered:
 		// After a lost or old disk, this node may have served the round before.
 		return errSyncing
@@ -87,7 +96,7 @@ func (s *Server) writeError(w http.ResponseWriter, r *request, route string, err
 		header["Cache-Control"] = cacheForever
 	}
 	if refusal.status == http.StatusServiceUnavailable {
-		header.Set("Retry-After", "1")
+		header["Retry-After"], header["Access-Control-Expose-Headers"] = []string{"1"}, anyValue
 	}
 	w.WriteHeader(refusal.status)
 	_, _ = w.Write(refusal.encodeBody())

@@ -13,7 +13,7 @@ import (
 // findTranscript returns nil if the store lacks the transcript of a published round.
 func (s *Server) findTranscript(number uint64) (*chain.Transcript, error) {
 	transcript, err := s.store.Transcript(number)
-	if errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrNotFound) {
+	if _, isUnknown := errors.AsType[*store.UnknownError](err); isUnknown || errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrNotFound) {
 		return nil, nil
 	}
 	return transcript, err
@@ -22,15 +22,19 @@ func (s *Server) findTranscript(number uint64) (*chain.Transcript, error) {
 func (s *Server) appendTranscriptFrame(ctx context.Context, buffer []byte, number uint64) ([]byte, error) {
 	s.options.AwaitTranscript(ctx, number)
 	err := s.workers.RunStep(ctx, func() error {
-		var payload []byte
 		transcript, err := s.findTranscript(number)
-		if transcript != nil {
-			payload = transcript.Encode()
-		}
-		buffer = schema.AppendFrame(buffer, schema.FrameTranscript, payload)
+		buffer = appendTranscript(buffer, transcript)
 		return err
 	})
 	return buffer, err
+}
+
+// appendTranscript appends the frame of transcript, which is empty for nil.
+func appendTranscript(buffer []byte, transcript *chain.Transcript) []byte {
+	if transcript == nil {
+		return schema.AppendFrame(buffer, schema.FrameTranscript, nil)
+	}
+	return schema.AppendFrame(buffer, schema.FrameTranscript, transcript.Encode())
 }
 
 func (s *Server) serveReveals(w http.ResponseWriter, r *request) error {

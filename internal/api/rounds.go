@@ -44,8 +44,16 @@ func (s *Server) getLatestRound(minRound uint64) (*encodedRound, staleness, erro
 	return round, s.computeStaleness(round, status.IsRecovered), nil
 }
 
+// getServedHeader returns the newest certified header, or that of the genesis.
+func (s *Server) getServedHeader() *chain.Header {
+	if round := s.store.LatestCertified(); round != nil {
+		return &round.Header
+	}
+	return s.options.Genesis.Header()
+}
+
 // isHistory reports whether the first published round from number on precedes the latest one.
-func (s *Server) isHistory(number uint64) bool { return number <= s.store.LatestHeader().PreviousRound }
+func (s *Server) isHistory(number uint64) bool { return number <= s.getServedHeader().PreviousRound }
 
 // isRecent reports whether the rounds from number on fit in the cache, whose memory all requests share.
 func (s *Server) isRecent(number uint64) bool {
@@ -76,8 +84,8 @@ func (s *Server) loadAtOrAfter(ctx context.Context, number uint64, selected repr
 
 func (s *Server) loadRound(ctx context.Context, number uint64, selected representation) (*encodedRound, error) {
 	round, err := s.loadAtOrAfter(ctx, number, selected)
-	if err == nil && round.Header.Round != number {
-		return nil, &store.SkippedError{Round: number, NextRound: round.Header.Round}
+	if err == nil {
+		err = checkRequestedRound(number, round.Round)
 	}
 	return round, err
 }
@@ -105,18 +113,23 @@ func (s *Server) loadListings(ctx context.Context, committee *chain.Committee, r
 	return index, nil
 }
 
-// writeRound writes a JSON object or a frame.
-func (b *bodyWriter) writeRound(round *encodedRound, selected representation, index *termIndex, age staleness) {
+// writeRound writes a JSON object or a frame. ancestry holds JSON fields, or the preceding frame.
+func (b *bodyWriter) writeRound(round *encodedRound, selected representation, index *termIndex, age staleness, ancestry []byte) {
 	if selected.isBinary {
+		b.writeBytes(ancestry)
 		b.writeBytes(round.getFrame())
 		return
 	}
 	b.writeOpenRound(round, selected.pairs, index)
+	b.writeBytes(ancestry)
 	b.writeText(age.getObjectEnd())
 }
 
 // writeOpenRound writes a JSON object without its closing brace. Nil pairs select the whole round.
 func (b *bodyWriter) writeOpenRound(round *encodedRound, pairs []string, index *termIndex) {
+	if !round.IsCertified() {
+		pairs = []string{}
+	}
 	if pairs == nil {
 		b.writeBytes(round.getWholeJSON())
 		return
@@ -183,8 +196,15 @@ func (s *Server) serveRound(w http.ResponseWriter, r *request) error {
 
 func (s *Server) respondWithRound(w http.ResponseWriter, r *request, round *encodedRound, selected representation, age staleness) error {
 	index, err := s.loadIndexFor(r.Context(), round, selected)
-	if err == nil {
-		writeValue(w, r, selected.getContentType(), round, age, func(body *bodyWriter) { body.writeRound(round, selected, index, age) })
+	if err != nil {
+		return err
 	}
-	return err
+	ancestry := s.encodeHistoryProof(r.Context(), &round.Header, selected)
+	if age != historical {
+		ancestry = s.encodeWindow(round, selected)
+	}
+	writeValue(w, r, selected.getContentType(), round, age, func(body *bodyWriter) {
+		body.writeRound(round, selected, index, age, ancestry)
+	})
+	return nil
 }

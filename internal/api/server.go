@@ -136,18 +136,23 @@ type handlerFunc func(http.ResponseWriter, *request) error
 func (s *Server) listRoutes() []route {
 	return []route{
 		{"/v1/status", nil, markUrgent(s.serveStatus)},
-		{"/v1/rounds/latest", []string{"min_round", "pairs", "format"}, markUrgent(s.serveLatestRound)},
-		{"/v1/rounds/{round}", []string{"pairs", "format"}, s.serveRound},
-		{"/v1/rounds", []string{"from", "from_ms", "to_ms", "limit", "pairs", "format", "transcripts"}, s.serveRange},
+		{"/v1/rounds/latest", []string{"min_round", "pairs", "format", "proof"}, markUrgent(s.serveLatestRound)},
+		{"/v1/rounds/{round}", []string{"pairs", "format", "proof", "tree_size"}, s.serveRound},
+		{"/v1/rounds", []string{"from", "from_ms", "to_ms", "limit", "pairs", "format", "transcripts", "proof", "tree_size"}, s.serveRange},
 		{"/v1/rounds/{round}/reveals", nil, s.limitBulk(s.serveReveals)},
-		{"/v1/prices/{pair...}", []string{"round", "time_ms", "min_round", "last_priced"}, s.servePrice},
-		{"/v1/rates/{pair...}", []string{"round", "time_ms", "min_round"}, s.serveRate},
+		{"/v1/prices/{pair...}", []string{"round", "time_ms", "min_round", "last_priced", "proof", "tree_size"}, s.servePrice},
+		{"/v1/rates/{pair...}", []string{"round", "time_ms", "min_round", "proof", "tree_size"}, s.serveRate},
 		{"/v1/averages/{pair...}", []string{"from_ms", "to_ms"}, s.limitBulk(s.serveAverage)},
-		{"/v1/pairs", []string{"min_round"}, markUrgent(s.servePairs)},
+		{"/v1/pairs", []string{"min_round", "proof"}, markUrgent(s.servePairs)},
 		{"/v1/committees/{hash}", nil, markUrgent(s.serveCommittee)},
 		{"/v1/handovers", []string{"committee"}, markUrgent(s.serveHandovers)},
-		{streamPattern, []string{"from", "min_round", "pairs", "format", "transcripts"}, s.serveStream},
+		{streamPattern, []string{"from", "min_round", "pairs", "format", "transcripts", "proof"}, s.serveStream},
 		{"/v1/members/stats", []string{"from", "to"}, s.limitBulk(s.serveMemberStats)},
+		{"/v1/history/{tree_size}/{index}", nil, markUrgent(s.serveHistoryProof)},
+		{"/v1/history/leaves", []string{"to", "limit"}, s.limitBulk(s.serveHistoryLeaves)},
+		{"/v1/restarts", []string{"after"}, markUrgent(s.serveRestarts)},
+		{"/v1/orphans", []string{"after"}, s.limitBulk(s.serveOrphans)},
+		{"/v1/orphans/{hash}", nil, s.limitBulk(s.serveOrphan)},
 		{"/v1/evidence", nil, s.serveEvidence},
 		{"/v1/forks", nil, markUrgent(s.serveForks)},
 		{"/v1/openapi.json", nil, serveOpenAPI},
@@ -165,7 +170,6 @@ func (s *Server) registerRoutes() {
 			request := &request{Request: r, wasRecovered: s.options.Status().IsRecovered}
 			err := request.parseQuery(route.parameters)
 			if err == nil {
-				s.addMinRoundHeader(w, request)
 				err = route.handle(w, request)
 			}
 			if err != nil {

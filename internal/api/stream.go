@@ -40,6 +40,8 @@ type subscriber struct {
 	from, minRound uint64
 	// isLive is true if the stream has waited for its next round. Only then is its rate the chain's.
 	isLive bool
+	// revision is the store's at the start of the stream.
+	revision uint64
 	// writtenAt is the start of the last write.
 	writtenAt time.Time
 }
@@ -61,6 +63,7 @@ func (s *Server) serveStream(w http.ResponseWriter, r *request) error {
 func (s *Server) runStream(w http.ResponseWriter, r *request) error {
 	stream := subscriber{
 		server: s, writer: w, selected: r.getRepresentation(), from: r.getRoundBound("from"), minRound: r.getRoundBound("min_round"),
+		revision: s.store.GetRevision(),
 	}
 	if r.query.Has("from") {
 		stream.from = max(1, stream.from)
@@ -167,6 +170,10 @@ func (u *subscriber) findNextRound(ctx context.Context, parts representation) (*
 
 func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error) {
 	s := u.server
+	// After a truncation, later rounds may not extend those that were sent.
+	if s.store.GetRevision() != u.revision {
+		return false, errSyncing
+	}
 	isLatest := u.from == 0 || !s.isHistory(u.from)
 	isBulk := !u.isAtRecentRound()
 	if isBulk {
@@ -189,8 +196,12 @@ func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error)
 	httpserver.GetConnection(ctx).SetExempt(u.isLive && isLatest)
 	u.from = round.Header.Round + 1
 	u.isLive = false
+	if !u.selected.includesRound(round.Round) {
+		return true, nil
+	}
+	ancestry := s.encodeWindow(round, u.selected)
 	if u.selected.isBinary {
-		if err := u.writeAndFlush(round.getFrame()); err != nil || !u.selected.withTranscripts {
+		if err := u.writeAndFlush(ancestry, round.getFrame()); err != nil || !u.selected.withTranscripts {
 			return true, err
 		}
 		return true, u.sendTranscript(ctx, round.Header.Round, isBulk)
@@ -198,7 +209,7 @@ func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error)
 	u.extendDeadline()
 	err = writeBuffered(u.writer, func(body *bodyWriter) {
 		body.writeText("id: " + strconv.FormatUint(round.Header.Round, 10) + "\ndata: ")
-		body.writeRound(round, u.selected, index, age)
+		body.writeRound(round, u.selected, index, age, ancestry)
 		body.writeText("\n\n")
 	})
 	if err != nil {
@@ -231,10 +242,12 @@ func (u *subscriber) extendDeadline() {
 	_ = http.NewResponseController(u.writer).SetWriteDeadline(u.writtenAt.Add(u.server.options.Limits.SubscriberTimeout))
 }
 
-func (u *subscriber) writeAndFlush(data []byte) error {
+func (u *subscriber) writeAndFlush(parts ...[]byte) error {
 	u.extendDeadline()
-	if _, err := u.writer.Write(data); err != nil {
-		return err
+	for _, part := range parts {
+		if _, err := u.writer.Write(part); err != nil {
+			return err
+		}
 	}
 	return http.NewResponseController(u.writer).Flush()
 }

@@ -7,13 +7,18 @@ import (
 	"github.com/pico-markets/oracle/internal/store"
 )
 
+// isAbsent reports whether err is that of a damaged round, or of one that is not backfilled yet.
+func isAbsent(err error) bool {
+	return errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing)
+}
+
 // searchHandover returns the last round of the indexed committee, which is at highHeight or below. If that round is damaged,
 // it returns nil. In both cases, no round from nextHeight on belongs to an earlier term than the next.
 func (h *committeeHistory) searchHandover(index *termIndex, highHeight uint64) (handover *chain.Round, nextHeight uint64, err error) {
 	for lowHeight := index.termHeight; lowHeight <= highHeight; {
 		round, err := h.findIntactRound((lowHeight+highHeight)/4*2, lowHeight, highHeight)
 		switch {
-		case errors.Is(err, store.ErrDamaged):
+		case isAbsent(err):
 			return nil, highHeight + 2, nil
 		case err != nil:
 			return nil, 0, err
@@ -31,9 +36,9 @@ func (h *committeeHistory) searchHandover(index *termIndex, highHeight uint64) (
 // findIntactRound probes height, and then at doubling distances up to both ends of the interval.
 func (h *committeeHistory) findIntactRound(height, lowHeight, highHeight uint64) (*chain.Round, error) {
 	round, err := h.store.RoundAtHeight(height)
-	for distance := uint64(2); errors.Is(err, store.ErrDamaged) && distance <= 2*(highHeight-lowHeight); distance *= 2 {
+	for distance := uint64(2); isAbsent(err) && distance <= 2*(highHeight-lowHeight); distance *= 2 {
 		round, err = h.store.RoundAtHeight(min(height+distance, highHeight))
-		if errors.Is(err, store.ErrDamaged) {
+		if isAbsent(err) {
 			round, err = h.store.RoundAtHeight(height - min(distance, height-lowHeight))
 		}
 	}
