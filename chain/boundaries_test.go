@@ -12,6 +12,7 @@ import (
 
 func TestDecodeCommitteeRejectsAnInvalidDocument(t *testing.T) {
 	invalid := chain.Committee{CommitteeDocument: newKeylessDocument(newEqualWeights(3), 1)}
+	invalid.PairIDs, invalid.TolerancesBps = []uint16{0}, []uint16{chain.DefaultToleranceBps}
 	_, err := chain.DecodeCommittee(invalid.Encode())
 	require.ErrorContains(t, err, "3 members")
 }
@@ -38,7 +39,8 @@ func TestEvidenceNeedsExactlyOneConflictOfItsMember(t *testing.T) {
 		votes = append(votes, chain.SignedVote{Vote: vote, Signature: signAggregate(vote.Message(tip.Scope(), 1), 0)})
 	}
 	verify := func(commits []chain.Commit, votes []chain.SignedVote) error {
-		return (&chain.Evidence{CommitteeHash: tip.Committee.Hash(), Height: 1, Commits: commits, Votes: votes}).Verify(verifier,
+		return (&chain.Evidence{FormatVersion: chain.FormatVersion, CommitteeHash: tip.Committee.Hash(), Height: 1,
+			Commits: commits, Votes: votes}).Verify(verifier,
 			tip.Header.NetworkID, tip.Committee)
 	}
 	commits := []chain.Commit{signCommit(0, 1), signCommit(0, 2), signCommit(0, 3)}
@@ -70,16 +72,17 @@ func TestTranscriptNeedsASealOfAQuorumOfMembers(t *testing.T) {
 
 func TestOnlyThreeVoteKindsExist(t *testing.T) {
 	var names []string
-	for kind := range chain.VoteKind(5) {
+	for kind := range chain.VoteKind(6) {
 		names = append(names, kind.String())
 	}
-	require.Equal(t, []string{"VoteKind(0)", "notarize", "nullify", "finalize", "VoteKind(4)"}, names)
+	require.Equal(t, []string{"VoteKind(0)", "notarize", "nullify", "finalize", "restart", "VoteKind(5)"}, names)
+	require.False(t, chain.Restart.IsValid())
 }
 
 func TestEmptyBatchOfClaimsHolds(t *testing.T) { require.True(t, verifier.VerifyClaims()) }
 
 func TestCertifiedHeaderChecksItsHashField(t *testing.T) {
-	certified := chain.NewCertifiedHeader(&chain.Round{})
+	certified := chain.NewCertifiedHeader(&chain.Round{Header: chain.Header{FormatVersion: chain.FormatVersion}})
 	require.NoError(t, certified.CheckHash())
 	certified.Round++
 	require.Error(t, certified.CheckHash())

@@ -16,7 +16,7 @@ import (
 func TestNewCommitteeRejectsInvalidDocuments(t *testing.T) {
 	type document = chain.CommitteeDocument
 	for expectedError, mutate := range map[string]func(*document){
-		"protocol_version is 2":         func(d *document) { d.ProtocolVersion = 2 },
+		"protocol_version is 3":         func(d *document) { d.ProtocolVersion = 3 },
 		"has 3 members":                 func(d *document) { d.Members = d.Members[:3] },
 		"has 4097 members":              func(d *document) { *d = newKeylessDocument(newEqualWeights(chain.MaxMembers+1), 1) },
 		`members[1].name ""`:            func(d *document) { d.Members[1].Name = "" },

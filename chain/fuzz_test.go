@@ -126,7 +126,7 @@ func FuzzUnmarshalText(f *testing.F) {
 			new(chain.BLSSignature), new(chain.Bitmap), new(chain.VoteKind)} {
 			if value.UnmarshalText(text) == nil {
 				require.Equal(t, strings.ToLower(string(text)), string(must(value.MarshalText())))
-				require.LessOrEqual(t, len(text), chain.MaxMembers/4)
+				require.LessOrEqual(t, len(text), chain.MaxPairs/4)
 			}
 		}
 	})

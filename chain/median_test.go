@@ -159,6 +159,7 @@ func TestAbstentionsAffectOnlyTheirPair(t *testing.T) {
 			}
 		}
 	}
-	expected := []chain.Result{{}, {}, {Price: 7, Low: 7, High: 7, CountedWeight: 81}, {Price: 7, Low: 7, High: 7, CountedWeight: 120}}
+	expected := []chain.Result{{Reason: chain.NoSources}, {Reason: chain.NoSources},
+		{Price: 7, Low: 7, High: 7, CountedWeight: 81, Estimate: 7}, {Price: 7, Low: 7, High: 7, CountedWeight: 120, Estimate: 7}}
 	require.Equal(t, expected, chain.ComputeResults(newKeylessCommittee(newEqualWeights(120), 4), reveals))
 }

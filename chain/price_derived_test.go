@@ -73,9 +73,9 @@ func TestRatesFollowTheListing(t *testing.T) {
 			results[committee.FindPair(pairs[index])] = chain.Result{Price: price, Low: price - 1, High: price + 1}
 		}
 	}
-	inputs, rates := map[string]chain.Result{}, map[string]*chain.Rate{}
+	inputs, rates := map[string]format1Result{}, map[string]*chain.Rate{}
 	for index, pair := range committee.Pairs {
-		inputs[pair] = results[index]
+		inputs[pair] = newFormat1Result(results[index])
 	}
 	for pair, expected := range map[string]string{
 		"BTC-USD": "60000", "USD-ETH": "0.0005", "ETH-BTC": "0.0333333333333333333", "BTC-JPY": "9007407",

@@ -156,7 +156,7 @@ func TestSealCountsOnlyTheMedianRound(t *testing.T) {
 	round := tip.BuildRound(seal, reveals[1:3])
 	require.Equal(t, newBitmap(5, 1, 2), round.Header.Sealed)
 	require.Equal(t, newBitmap(5, 0, 3), round.Header.Suspected)
-	require.Equal(t, make([]chain.Result, 3), round.Results)
+	require.Equal(t, slices.Repeat([]chain.Result{{Reason: chain.TooFewReveals}}, 3), round.Results)
 }
 
 func TestRoundBytesIgnoreRevealOrder(t *testing.T) {
@@ -215,16 +215,21 @@ func TestLowestApprovedHashIsScheduled(t *testing.T) {
 	}
 	require.Zero(t, tip.BuildRound(sealReveals(tip, reveals), reveals).Header.PendingCommitteeHash, "exactly two thirds")
 	reveals[3].Approvals, reveals[4].Approvals = []chain.Hash{{3}}, []chain.Hash{{2}}
-	tip.Header = &tip.BuildRound(sealReveals(tip, reveals), reveals).Header
+	*tip = tip.Extend(tip.BuildRound(sealReveals(tip, reveals), reveals), tip.Committee)
 	require.Equal(t, chain.Hash{2}, tip.Header.PendingCommitteeHash)
 
 	// A pending change is never replaced, and round 4 ends the epoch.
 	reveals[3].Approvals = []chain.Hash{{1}}
-	for range 3 {
+	for range 2 {
 		require.Equal(t, []any{tip.Committee.Hash(), chain.Hash{2}, uint64(5)},
 			[]any{tip.Header.NextCommitteeHash, tip.Header.PendingCommitteeHash, tip.Header.ActivationRound})
-		tip.Header = &tip.BuildRound(sealReveals(tip, reveals), reveals).Header
+		*tip = tip.Extend(tip.BuildRound(sealReveals(tip, reveals), reveals), tip.Committee)
 	}
+	dropped := tip.BuildRound(sealReveals(tip, reveals), reveals[:4]).Header
+	require.False(t, dropped.IsHandover(), "no second approval")
+	require.Zero(t, dropped.PendingCommitteeHash)
+	reveals[3].Approvals = []chain.Hash{{2}}
+	*tip = tip.Extend(tip.BuildRound(sealReveals(tip, reveals), reveals), tip.Committee)
 	require.Equal(t, chain.Hash{2}, tip.Header.NextCommitteeHash)
 	require.Zero(t, tip.Header.PendingCommitteeHash)
 	require.Zero(t, tip.Header.ActivationRound)
@@ -239,8 +244,12 @@ func TestAuditRejectsRoundsThatTheTranscriptDoesNotYield(t *testing.T) {
 		expectedError string
 		mutate        func(auditInput)
 	}{
-		{"or other results", func(a auditInput) { a.Results[0].Price++ }},
-		{"or other results", func(a auditInput) { a.Header.ResultsRoot[0]++ }},
+		{"results_root", func(a auditInput) { a.Results[0].Price++ }},
+		{"results_root", func(a auditInput) { a.Header.ResultsRoot[0]++ }},
+		{"or other results", func(a auditInput) {
+			a.Results[0].Bounds.Lower++
+			a.Header.ResultsRoot = chain.NewResultTree(chain.FormatVersion, newWeightedBuilder().Tip.Committee, a.Results).Root()
+		}},
 		{"or other results", func(a auditInput) { a.Header.TimestampMs++ }},
 		{"or other results", func(a auditInput) { a.Header.Suspected.Set(0) }},
 		{"or other results", func(a auditInput) { a.Header.NextCommitteeHash[0]++ }},
