@@ -25,6 +25,7 @@ const (
 	GapNoPrice          GapReason = "no_price"
 	GapSkipped          GapReason = "skipped"
 	GapStale            GapReason = "stale"
+	GapUnknown          GapReason = "unknown"
 )
 
 // Gap is an interval [FromMs, ToMs) without a price.
@@ -59,9 +60,10 @@ type Averager struct {
 	// sum is in units of the last digit of MinPrice times milliseconds.
 	sum big.Int
 	// The previous round's interval ends with the next call of AddRound.
-	previous         *Header
-	previousPrice    Price
-	isPreviousListed bool
+	previous          *Header
+	previousPrice     Price
+	isPreviousListed  bool
+	isPreviousUnknown bool
 }
 
 // NewAverager starts the average of pair over [fromMs, toMs).
@@ -76,6 +78,8 @@ func (a *Averager) AddRound(header *Header, price Price, isListed bool) {
 	switch {
 	case previous == nil:
 		a.addGap(a.average.FromMs, endMs, GapBeforeFirstRound)
+	case a.isPreviousUnknown:
+		a.addGap(previous.TimestampMs, endMs, GapUnknown)
 	case !a.isPreviousListed:
 		a.addGap(previous.TimestampMs, endMs, GapNotListed)
 	case a.previousPrice == NoPrice:
@@ -85,11 +89,20 @@ func (a *Averager) AddRound(header *Header, price Price, isListed bool) {
 		if header.Round > previous.Round+1 {
 			expiryMs, reason = min(expiryMs, previous.TimestampMs+a.genesis.PeriodMs), GapSkipped
 		}
+		if header.IsUnknown(previous.Round + 1) {
+			reason = GapUnknown
+		}
 		expiryMs = max(expiryMs, previous.TimestampMs)
 		a.addPreviousPrice(min(expiryMs, endMs))
 		a.addGap(expiryMs, endMs, reason)
 	}
-	a.previous, a.previousPrice, a.isPreviousListed = header, price, isListed
+	a.previous, a.previousPrice, a.isPreviousListed, a.isPreviousUnknown = header, price, isListed, false
+}
+
+// AddUncertifiedRound is AddRound for the base of a restart that has no certificate of its own.
+func (a *Averager) AddUncertifiedRound(header *Header) {
+	a.AddRound(header, NoPrice, false)
+	a.isPreviousUnknown = true
 }
 
 func (a *Averager) addPreviousPrice(endMs int64) {

@@ -1,26 +1,34 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
-const bundleFormatVersion = 1
+// bundleFormatVersion 2 adds the anchor to version 1.
+const bundleFormatVersion = 2
 
-// Bundle holds everything needed to recompute one round offline from the genesis file. Its file
-// format is its JSON encoding.
+// Bundle holds everything needed to recompute one round offline. Its file format is its JSON encoding.
 type Bundle struct {
 	FormatVersion int          `json:"format_version"`
 	Round         schema.Round `json:"round"`
 	// Parent is authenticated by the round's previous_hash.
 	Parent     chain.Header      `json:"parent"`
 	Transcript schema.Transcript `json:"transcript"`
-	// Handovers lead from the genesis committee to the round's, and Committees are their successors.
+	// Anchor is a later header, and AnchorProof places the round in its history. Both are nil if the exporter had no such header.
+	Anchor      *chain.CertifiedHeader `json:"anchor,omitempty"`
+	AnchorProof *chain.HistoryProof    `json:"anchor_proof,omitempty"`
+	// IsOrphan marks a certified round that a restart has dropped. Anchor is then the first header after that restart.
+	IsOrphan bool `json:"is_orphan,omitempty"`
+	// Handovers lead from the genesis committee to that of Anchor or else the round, and Committees are their successors.
 	Handovers  []chain.CertifiedHeader `json:"handovers"`
 	Committees []*chain.Committee      `json:"committees"`
 }
@@ -29,128 +37,151 @@ type Bundle struct {
 type Audit struct {
 	*Snapshot
 	Transcript *chain.Transcript
+	// IsOrphan means that the round was certified, but that a restart has dropped it from the chain.
+	IsOrphan bool
+
+	parent *chain.Header
 }
 
 // AuditRound fetches a round with its transcript and recomputes it.
 func (c *Client) AuditRound(ctx context.Context, round uint64) (*Audit, error) {
-	audit, _, err := c.auditWithParent(ctx, round)
-	return audit, err
-}
-
-func (c *Client) auditWithParent(ctx context.Context, round uint64) (*Audit, *chain.Header, error) {
 	snapshot, err := c.GetRound(ctx, round)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	parent := c.genesis.Header()
-	if snapshot.Header.PreviousRound != 0 {
-		previous, err := c.GetRound(ctx, snapshot.Header.PreviousRound)
-		if err != nil {
-			return nil, nil, err
-		}
-		parent = &previous.Header
+	parent, err := tryEndpoints(ctx, c, failover.SmallRead, func(ctx context.Context, e *apiclient.Client) (*chain.Header, error) {
+		return c.fetchParent(ctx, e, &snapshot.Header)
+	})
+	if err != nil {
+		return nil, err
 	}
 	transcript, err := c.GetTranscript(ctx, &snapshot.Header)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	audit, err := recomputeRound(snapshot, parent, transcript)
-	return audit, parent, err
+	return recomputeRound(snapshot, parent, transcript)
+}
+
+// fetchParent returns the header of the chain that previous_hash of header names.
+func (c *Client) fetchParent(ctx context.Context, e *apiclient.Client, header *chain.Header) (*chain.Header, error) {
+	if header.PreviousRound == 0 {
+		return c.genesis.Header(), nil
+	}
+	parent, err := e.GetFirstHeader(ctx, header.PreviousRound)
+	if err != nil {
+		return nil, err
+	}
+	return &parent.Header, trust.MarkUnverifiable(header.CheckParent(&parent.Header))
 }
 
 func recomputeRound(snapshot *Snapshot, parent *chain.Header, transcript *chain.Transcript) (*Audit, error) {
-	tip := chain.Tip{Genesis: snapshot.verifier.genesis, Header: parent, Committee: snapshot.Committee}
+	tip := chain.Tip{Genesis: snapshot.client.genesis, Header: parent, Committee: snapshot.Committee}
 	if err := tip.Audit(snapshot.round, transcript); err != nil {
-		return nil, markUnverifiable(err)
+		return nil, trust.MarkUnverifiable(err)
 	}
-	return &Audit{snapshot, transcript}, nil
+	return &Audit{Snapshot: snapshot, Transcript: transcript, parent: parent}, nil
 }
 
-// ExportBundle audits a round, and returns it with its proofs. If the endpoints have pruned the early
-// handovers, the bundle starts at the round's own committee, and its audit needs a checkpoint from that term on.
-func (c *Client) ExportBundle(ctx context.Context, round uint64) (*Bundle, error) {
-	audit, parent, err := c.auditWithParent(ctx, round)
-	if err != nil {
-		return nil, err
-	}
-	unlinked := Bundle{
-		FormatVersion: bundleFormatVersion, Round: *schema.NewRound(audit.round, audit.Committee.Pairs), Parent: *parent,
-		Transcript: *schema.NewTranscript(audit.Transcript), Handovers: []chain.CertifiedHeader{}, Committees: []*chain.Committee{},
-	}
-
-	bundle, err := tryEndpoints(ctx, c, bulkRead, func(ctx context.Context, e *endpoint) (*Bundle, error) {
-		// A verifier that starts from genesis requests exactly the proofs that an offline audit needs.
-		fresh, err := newVerifier(Options{Genesis: c.genesis, TrustExpiredCheckpoint: true})
-		if err != nil {
-			return nil, err
-		}
-		bundle := new(unlinked)
-		_, err = fresh.followHandovers(ctx, &bundleRecorder{e, bundle}, &audit.Header)
-		return bundle, err
-	})
-	if errors.Is(err, ErrPruned) && ctx.Err() == nil {
-		unlinked.Committees = append(unlinked.Committees, audit.Committee)
-		return &unlinked, nil
-	}
-	return bundle, err
-}
-
-// AuditBundle verifies and recomputes a bundle offline. It does not use options.Endpoints, and
-// reads but never writes options.CheckpointFile.
+// AuditBundle verifies and recomputes a bundle. It reads but never writes options.CheckpointFile. It is offline, unless that
+// checkpoint shows that every signer of the bundle has retired: it then needs one proof from options.Endpoints.
 func AuditBundle(options Options, bundle *Bundle) (*Audit, error) {
-	if bundle.FormatVersion != bundleFormatVersion {
-		return nil, fmt.Errorf("bundle has format_version %d, expected %d", bundle.FormatVersion, bundleFormatVersion)
+	if bundle.FormatVersion < 1 || bundle.FormatVersion > bundleFormatVersion {
+		return nil, fmt.Errorf("bundle has format_version %d, expected 1 to %d: %w",
+			bundle.FormatVersion, bundleFormatVersion, ErrUnsupportedFormat)
 	}
-	v, err := newVerifier(options)
+	c, err := newClient(options, false)
 	if err != nil {
 		return nil, err
 	}
-	v.trust.file.path = "" // A fork is not saved either.
-	snapshot, err := v.verifyDecodedRound(context.Background(), bundle, &bundle.Round)
-	if err != nil {
+	defer c.Close()
+
+	ctx := context.Background()
+	round, committee, err := c.decodeRound(ctx, bundleSource{bundle}, &bundle.Round)
+	if err := cmp.Or(c.trust.CheckRoot(), err); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(c.verifyBundleHeader(ctx, bundle), trust.MarkUnverifiable(round.Verify(c.networkID, committee))); err != nil {
 		return nil, err
 	}
 	transcript, err := bundle.Transcript.ToTranscript()
 	if err != nil {
-		return nil, markUnverifiable(err)
+		return nil, trust.MarkUnverifiable(err)
 	}
-	return recomputeRound(snapshot, &bundle.Parent, transcript)
+	audit, err := recomputeRound(c.newSnapshot(round, bundle.Round.HeaderHash, committee), &bundle.Parent, transcript)
+	if err == nil {
+		audit.IsOrphan = bundle.IsOrphan
+	}
+	return audit, err
 }
 
-func (b *Bundle) getCommittee(_ context.Context, hash chain.Hash) (*chain.Committee, error) {
+// verifyBundleHeader checks that the round of bundle does not rest on retired keys alone.
+func (c *Client) verifyBundleHeader(ctx context.Context, bundle *Bundle) error {
+	header, root := &bundle.Round.CertifiedHeader, c.trust.GetCheckpoint()
+	anchor := cmp.Or(bundle.Anchor, header)
+	switch {
+	case bundle.IsOrphan && (!anchor.IsUnknown(header.Round) || anchor.CommitteeHash != header.CommitteeHash):
+		return trust.NewUnverifiableError("the anchor, round %d, does not follow a restart that dropped round %d", anchor.Round, header.Round)
+	case !bundle.IsOrphan && anchor != header:
+		if _, err := anchor.VerifyAncestor(&header.Header, *cmp.Or(bundle.AnchorProof, &chain.HistoryProof{})); err != nil {
+			return trust.MarkUnverifiable(err)
+		}
+	}
+	err := c.trust.VerifyUnretired(ctx, bundleSource{bundle}, anchor)
+	if !errors.Is(err, trust.ErrRetired) || bundle.IsOrphan {
+		return err
+	}
+
+	verifyHeader := func(ctx context.Context, source trust.Source, header *chain.CertifiedHeader) ([]bool, error) {
+		return c.trust.VerifyHeaders(ctx, source, []*chain.CertifiedHeader{header}, trust.Attachments{})
+	}
+	switch {
+	case len(c.pool.Endpoints) > 0:
+		c.prepareRoot(ctx, header.Round)
+		_, err = tryEndpoints(ctx, c, failover.SmallRead, func(ctx context.Context, e *apiclient.Client) ([]bool, error) {
+			return verifyHeader(ctx, c.newSource(e), header)
+		})
+	case hasHistoryProofs(root):
+		_, err = verifyHeader(ctx, bundleSource{bundle}, anchor)
+	default:
+		// No proof exists under a checkpoint of format 1.
+		err = trust.MarkUnverifiable(root.CheckHeader(&header.Header))
+		if !root.HasCommittee(header.CommitteeHash) {
+			err = trust.NewUnverifiableError("no handover leads to committee %s of round %d", header.CommitteeHash, header.Round)
+		}
+	}
+	return err
+}
+
+// bundleSource supplies the proofs that a bundle holds.
+type bundleSource struct{ *Bundle }
+
+var errBundleNeedsProof = fmt.Errorf("%w, so the audit needs an endpoint (--url) for a proof against the checkpoint", trust.ErrRetired)
+
+func (b bundleSource) GetCommittee(_ context.Context, hash chain.Hash) (*chain.Committee, error) {
 	for _, committee := range b.Committees {
 		if committee != nil && committee.Hash() == hash {
 			return committee, nil
 		}
 	}
-	return nil, newUnverifiableError("bundle lacks committee %s", hash)
+	return nil, trust.NewUnverifiableError("bundle lacks committee %s", hash)
 }
 
-func (b *Bundle) getHandovers(_ context.Context, committeeHash chain.Hash) ([]chain.CertifiedHeader, error) {
+func (b bundleSource) GetHandovers(_ context.Context, committeeHash chain.Hash) ([]chain.CertifiedHeader, error) {
 	for index := range b.Handovers {
 		if b.Handovers[index].CommitteeHash == committeeHash {
 			return b.Handovers[index:], nil
 		}
 	}
-	return nil, newUnverifiableError("no handover leads on from committee %s in the bundle; audit it with a checkpoint from round %d on",
-		committeeHash, b.Round.Round)
+	return nil, trust.NewUnverifiableError(
+		"no handover leads on from committee %s in the bundle; audit it with a checkpoint from round %d on", committeeHash, b.Round.Round)
 }
 
-// bundleRecorder adds to a bundle the proofs that it fetches for the bundle's round.
-type bundleRecorder struct {
-	proofSource
-	bundle *Bundle
+func (bundleSource) GetFirstHeader(context.Context, uint64) (*chain.CertifiedHeader, error) {
+	return nil, errBundleNeedsProof
 }
 
-func (r *bundleRecorder) getCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error) {
-	committee, err := r.proofSource.getCommittee(ctx, hash)
-	r.bundle.Committees = append(r.bundle.Committees, committee)
-	return committee, err
+func (bundleSource) FindHistoryProof(context.Context, *chain.Header, uint64) (*chain.HistoryProof, error) {
+	return nil, errBundleNeedsProof
 }
 
-func (r *bundleRecorder) getHandovers(ctx context.Context, committeeHash chain.Hash) ([]chain.CertifiedHeader, error) {
-	handovers, err := r.proofSource.getHandovers(ctx, committeeHash)
-	handovers = slices.DeleteFunc(handovers, func(handover chain.CertifiedHeader) bool { return handover.Round >= r.bundle.Round.Round })
-	r.bundle.Handovers = append(r.bundle.Handovers, handovers...)
-	return handovers, err
-}
+func (bundleSource) CrossCheck(context.Context, *trust.Advance) error { return nil }

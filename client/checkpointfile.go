@@ -15,6 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
@@ -25,6 +26,41 @@ const (
 	// forkReserveBytes holds a forkRecord of the largest committee.
 	forkReserveBytes = 16 << 10
 )
+
+// Checkpoint is a root of trust that is newer than the genesis file. It is immutable.
+type Checkpoint = trust.Checkpoint
+
+// Term states that a committee certifies the rounds from FirstRound until the next term begins.
+type Term = trust.Term
+
+// LoadCheckpoint reads a checkpoint file, and checks that it belongs to genesis and is at most maxAge old at now.
+func LoadCheckpoint(path string, genesis *chain.Genesis, maxAge time.Duration, now time.Time) (*Checkpoint, error) {
+	checkpoint, err := readCheckpoint(path, genesis)
+	if err != nil {
+		return nil, err
+	}
+	if err := CheckRootAge(genesis, &checkpoint.Header, maxAge, now); err != nil {
+		return nil, fmt.Errorf("checkpoint file %s: %w", path, err)
+	}
+	return checkpoint, nil
+}
+
+func readCheckpoint(path string, genesis *chain.Genesis) (*Checkpoint, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read checkpoint file: %w", err)
+	}
+	checkpoint, err := trust.ParseCheckpoint(data, genesis)
+	if err != nil {
+		return nil, fmt.Errorf("checkpoint file %s: %w", path, err)
+	}
+	return checkpoint, nil
+}
+
+// CheckRootAge returns ErrCheckpointExpired if root, a trusted header or genesis.Header(), is older than maxAge at now.
+func CheckRootAge(genesis *chain.Genesis, root *chain.Header, maxAge time.Duration, now time.Time) error {
+	return trust.CheckRootAge(genesis, root, maxAge, now)
+}
 
 // PrepareDefaultCheckpointFile returns the path at which the current user keeps the checkpoint of
 // a network, $XDG_STATE_HOME/oracle/NETWORK_ID.json, and creates its directory. XDG_STATE_HOME
@@ -55,6 +91,7 @@ type forkRecord struct {
 	FormatVersion int                   `json:"format_version"`
 	Trusted       trustedHeader         `json:"trusted"`
 	Conflicting   chain.CertifiedHeader `json:"conflicting"`
+	Proof         *chain.HistoryProof   `json:"history_proof,omitempty"`
 }
 
 // trustedHeader is a chain.CertifiedHeader whose certificate may be zero, which has no JSON form.
@@ -66,6 +103,16 @@ type trustedHeader struct {
 
 func (f checkpointFile) getForkPath() string { return f.path + ".fork" }
 
+func (f checkpointFile) getCommitteePath() string { return f.path + ".committee" }
+
+// loadCommittee returns the cached committee, which saves the next process its largest request, or nil.
+func (f checkpointFile) loadCommittee() (committee *chain.Committee) {
+	if jsonfile.Read(f.getCommitteePath(), &committee) != nil {
+		return nil
+	}
+	return committee
+}
+
 func (f checkpointFile) checkWritable() error {
 	probe, err := renameio.TempFile(filepath.Dir(f.path), f.path)
 	if err != nil {
@@ -75,7 +122,7 @@ func (f checkpointFile) checkWritable() error {
 }
 
 // load returns nil for each file that does not exist.
-func (f checkpointFile) load() (*storedCheckpoint, *ForkError, error) {
+func (f checkpointFile) load() (*Checkpoint, *ForkError, error) {
 	if f.path == "" {
 		return nil, nil, nil
 	}
@@ -99,7 +146,9 @@ func (f checkpointFile) loadFork() (*ForkError, error) {
 		return nil, fmt.Errorf("fork file %s has format_version %d, expected %d",
 			f.getForkPath(), record.FormatVersion, forkFormatVersion)
 	}
-	return &ForkError{chain.CertifiedHeader(record.Trusted), record.Conflicting, f.getForkPath()}, nil
+	return &ForkError{
+		Trusted: chain.CertifiedHeader(record.Trusted), Conflicting: record.Conflicting, Proof: record.Proof, File: f.getForkPath(),
+	}, nil
 }
 
 // acquireLock excludes the writes of other processes until the caller closes the lock.
@@ -117,10 +166,13 @@ func (f checkpointFile) acquireLock(ctx context.Context) (*flock.Flock, error) {
 	return lock, nil
 }
 
-// save requires the lock. It also allocates the space that saveFork needs on a full disk.
-func (f checkpointFile) save(checkpoint *Checkpoint) error {
+// save requires the lock, and accepts a nil committee. It also allocates the space that saveFork needs on a full disk.
+func (f checkpointFile) save(checkpoint *Checkpoint, committee *chain.Committee) error {
 	if err := jsonfile.Write(f.path, checkpoint, 0o644); err != nil {
 		return fmt.Errorf("write checkpoint file: %w", err)
+	}
+	if cached := f.loadCommittee(); committee != nil && (cached == nil || cached.Hash() != committee.Hash()) {
+		_ = jsonfile.Write(f.getCommitteePath(), committee, 0o644) // Any endpoint can supply it again.
 	}
 	if info, err := os.Stat(f.getReservePath()); err == nil && info.Size() == forkReserveBytes {
 		return nil
@@ -139,7 +191,7 @@ func (f checkpointFile) saveFork(fork *ForkError) error {
 	if f.path == "" {
 		return nil
 	}
-	record := forkRecord{forkFormatVersion, trustedHeader(fork.Trusted), fork.Conflicting}
+	record := forkRecord{forkFormatVersion, trustedHeader(fork.Trusted), fork.Conflicting, fork.Proof}
 	err := jsonfile.Create(f.getForkPath(), record, 0o644)
 	if _, statErr := os.Stat(f.getForkPath()); err != nil && statErr != nil && f.saveForkInReserve(record) == nil {
 		err = nil
@@ -148,8 +200,6 @@ func (f checkpointFile) saveFork(fork *ForkError) error {
 		return fmt.Errorf("write fork file: %w", err)
 	}
 	fork.File = f.getForkPath()
-	// The proof replaces the pending checks, which would repeat the alarm after the operators have chosen a branch.
-	_ = os.Remove(f.getPendingPath())
 	return nil
 }
 

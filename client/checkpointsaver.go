@@ -1,17 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
-	"log/slog"
-	"os"
 	"reflect"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/failover"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
@@ -21,59 +20,54 @@ const checkpointSaveInterval = time.Minute
 // checkpointSaver writes the checkpoint file in the background. A lost write is harmless while the
 // older checkpoint has not expired, so neither a failed nor a slow write stops a read.
 type checkpointSaver struct {
-	trust   *trustStore
-	tasks   *backgroundTasks
-	onError func(error)
+	client *Client
 
 	// mutex guards the fields below, and is not held during a write.
-	mutex        sync.Mutex
-	saved        *Checkpoint
-	savedPending pendingState
-	isWriting    bool
-	isScheduled  bool
+	mutex       sync.Mutex
+	saved       *Checkpoint
+	isWriting   bool
+	isScheduled bool
 	// These describe the last write that was started. termCount is 0 while no file exists.
-	startedAt time.Time
-	termCount int
+	startedAt  time.Time
+	termCount  int
+	truncation *TruncatedError
 }
 
-func newCheckpointSaver(trust *trustStore, tasks *backgroundTasks, onError func(error)) (*checkpointSaver, error) {
-	if onError == nil {
-		onError = func(err error) { slog.Warn("cannot save the oracle checkpoint, reads continue", "error", err) }
-	}
-	s := &checkpointSaver{trust: trust, tasks: tasks, onError: onError, saved: trust.current.Load(), savedPending: trust.exportPending()}
+func newCheckpointSaver(c *Client) (*checkpointSaver, error) {
+	s := &checkpointSaver{client: c, saved: c.trust.GetCheckpoint()}
 	switch {
 	case s.saved.Header.Round > 0:
 		s.termCount = len(s.saved.Terms)
-	case trust.file.path != "":
+	case c.file.path != "":
 		// A file that cannot be created is probably a wrong path. One that exists must not prevent a restart on a full disk.
-		return s, trust.file.checkWritable()
+		return s, c.file.checkWritable()
 	}
 	return s, nil
 }
 
-// saveIfDue starts a write after a handover, and otherwise once per checkpointSaveInterval. It waits
-// briefly for a write that creates the file or adds a handover, so that a short-lived process keeps that.
+// saveIfDue starts a write after a handover or a truncation, and otherwise once per checkpointSaveInterval. It waits
+// briefly for a write that creates the file or adds one of those, so that a short-lived process keeps that.
 func (s *checkpointSaver) saveIfDue(ctx context.Context) {
-	if s.trust.file.path == "" {
+	if s.client.file.path == "" {
 		return
 	}
-	isDue, hasNewTerm := s.beginWrite()
+	isDue, isUrgent := s.beginWrite()
 	if !isDue {
 		s.scheduleWrite()
 		return
 	}
 
-	done := s.tasks.start(func(ctx context.Context) {
+	done := s.client.tasks.Start(func(ctx context.Context) {
 		err := s.save(ctx)
 		if err != nil && ctx.Err() == nil && !errors.Is(err, ErrFork) {
-			s.onError(err)
+			s.client.options.OnCheckpointError(err)
 		}
 		s.mutex.Lock()
 		s.isWriting = false
 		s.mutex.Unlock()
 	})
-	if hasNewTerm {
-		waitForTask(ctx, done, maxBackgroundWait)
+	if isUrgent {
+		failover.WaitForTask(ctx, done, maxBackgroundWait)
 	}
 }
 
@@ -81,13 +75,13 @@ func (s *checkpointSaver) saveIfDue(ctx context.Context) {
 func (s *checkpointSaver) scheduleWrite() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isScheduled || s.trust.current.Load() == s.saved {
+	if s.isScheduled || s.client.trust.GetCheckpoint() == s.saved {
 		return
 	}
 	s.isScheduled = true
 	// The lower bound applies while a slow write is running.
 	delay := max(checkpointSaveInterval-time.Since(s.startedAt), maxBackgroundWait)
-	s.tasks.start(func(ctx context.Context) {
+	s.client.tasks.Start(func(ctx context.Context) {
 		isDue := ctxtime.Sleep(ctx, delay)
 		s.mutex.Lock()
 		s.isScheduled = false
@@ -98,87 +92,79 @@ func (s *checkpointSaver) scheduleWrite() {
 	})
 }
 
-func (s *checkpointSaver) beginWrite() (isDue, hasNewTerm bool) {
+func (s *checkpointSaver) beginWrite() (isDue, isUrgent bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current := s.trust.current.Load()
-	hasNewTerm = len(current.Terms) > s.termCount
-	if s.isWriting || current == s.saved || !hasNewTerm && time.Since(s.startedAt) < checkpointSaveInterval {
+	current := s.client.trust.GetCheckpoint()
+	isUrgent = len(current.Terms) > s.termCount || current.Truncation != s.truncation
+	if s.isWriting || current == s.saved || !isUrgent && time.Since(s.startedAt) < checkpointSaveInterval {
 		return false, false
 	}
 	s.isWriting = true
 	s.startedAt = time.Now()
-	s.termCount = len(current.Terms)
-	return true, hasNewTerm
+	s.termCount, s.truncation = len(current.Terms), current.Truncation
+	return true, isUrgent
 }
 
-// save writes the current checkpoint and the pending state, unless they are saved or a fork has stopped the client.
+// save writes the current checkpoint, unless it is saved or a fork has stopped the client.
 func (s *checkpointSaver) save(ctx context.Context) error {
-	t := s.trust
-	current, pending := t.current.Load(), t.exportPending()
+	c := s.client
 	s.mutex.Lock()
 	saved := s.saved
-	isSaved := current == saved && reflect.DeepEqual(pending, s.savedPending)
 	s.mutex.Unlock()
-	if t.file.path == "" || isSaved || t.fork.Load() != nil {
+	if c.file.path == "" || c.trust.GetCheckpoint() == saved || c.trust.GetFork() != nil {
 		return nil
 	}
+	if err := s.compareOtherWriter(ctx, saved); err != nil {
+		return err
+	}
 
-	lock, err := t.file.acquireLock(ctx)
+	lock, err := c.file.acquireLock(ctx)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	isNewer, err := s.compareStored(current, saved)
-	if err != nil {
+	current := c.trust.GetCheckpoint()
+	if err := s.replaceOlderFile(*current); err != nil {
 		return err
 	}
-	// The checks come first, because the new checkpoint may be on another branch than their headers.
-	err = t.file.updatePending(func(stored pendingState) pendingState {
-		// An operator deletes the checkpoint of an abandoned branch, whose checks would repeat the alarm.
-		if _, err := os.Stat(t.file.path); errors.Is(err, fs.ErrNotExist) {
-			stored.Headers = nil
-		}
-		t.confirmRemovedChecks(stored)
-		excess := t.importPending(stored, t.file.getPendingPath())
-		pending = t.exportPending()
-		return pendingState{Headers: slices.Concat(pending.Headers, excess), EarlyRound: pending.EarlyRound}
-	})
-	if err == nil && isNewer {
-		err = t.file.save(current)
-	}
-	if err != nil {
-		return err
-	}
-
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.saved, s.savedPending = current, pending
+	s.saved = current
 	return nil
 }
 
-// compareStored reports whether current is newer than the file, which another process may have replaced since saved was written.
-func (s *checkpointSaver) compareStored(current, saved *Checkpoint) (isNewer bool, err error) {
-	t := s.trust
-	stored, err := readCheckpoint(t.file.path, t.genesis)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return true, nil
-	case err != nil:
-		return false, err
-	case chain.CheckSameChain(&stored.Header, &current.Header) != nil:
-		t.addStoredHeader(stored.getCertifiedHeader())
-		return false, t.recordContradiction(stored.getCertifiedHeader(), current.getCertifiedHeader())
-	case stored.Header.PreviousRound > current.Header.Round && current != saved:
-		// The other process has not seen current, and may be on another branch.
-		return false, t.postponedChecks.addHeader(current.getCertifiedHeader())
-	case stored.Header.Round >= current.Header.Round:
-		return false, nil
-	case stored.Header.Round > saved.Header.Round && current.Header.CheckParent(&stored.Header) != nil:
-		t.addStoredHeader(stored.getCertifiedHeader())
+// compareOtherWriter returns the *ForkError if another process has replaced saved with a checkpoint of another branch.
+func (s *checkpointSaver) compareOtherWriter(ctx context.Context, saved *Checkpoint) error {
+	c := s.client
+	stored, _ := readCheckpoint(c.file.path, c.genesis) // replaceOlderFile reports the error.
+	if stored == nil || stored.Header.Hash() == saved.Header.Hash() {
+		return nil
 	}
-	if err := stored.CheckHeader(&current.Header); err != nil {
-		return false, newUnverifiableError("checkpoint file %s: %w", t.file.path, err)
+	ctx, cancel := context.WithTimeout(ctx, maxBackgroundWait)
+	defer cancel()
+	endpoints, _ := c.pool.OrderEndpoints()
+	return c.trust.FindFork(ctx, c.newSource(endpoints[0]), stored.GetCertifiedHeader())
+}
+
+// replaceOlderFile requires the lock. It keeps a newer header of another process, and a truncation that this one has not seen.
+func (s *checkpointSaver) replaceOlderFile(checkpoint Checkpoint) error {
+	c := s.client
+	stored, err := readCheckpoint(c.file.path, c.genesis)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return true, nil
+	if stored != nil {
+		truncation, seen := checkpoint.Truncation, cmp.Or(c.lastTruncation.Load(), &TruncatedError{})
+		if stored.Truncation != nil && stored.Truncation.Restart > seen.Restart {
+			truncation = trust.MergeTruncations(truncation, stored.Truncation)
+		}
+		if stored.Header.Round > checkpoint.Header.Round {
+			checkpoint = *stored
+		}
+		if checkpoint.Truncation = truncation; reflect.DeepEqual(&checkpoint, stored) {
+			return nil
+		}
+	}
+	return c.file.save(&checkpoint, c.trust.GetLoadedCommittee(checkpoint.Header.CommitteeHash))
 }

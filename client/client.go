@@ -7,14 +7,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/support/httpclient"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
 // Defaults of Options.
@@ -25,15 +31,15 @@ const (
 )
 
 const (
-	// maxConcurrentReads bounds the reads other than that of the latest round. Further ones wait.
-	maxConcurrentReads = 32
-	// maxLinkingStreams bounds the subscriptions that request past headers from one endpoint.
-	maxLinkingStreams = 4
-	// maxConcurrentChecks bounds the postponed fork checks that the shared pass of history reads sends to one endpoint.
-	maxConcurrentChecks = 16
-	// maxReadConnections adds the read of the latest round, a probe, a poll, a search for
-	// delistings and one check of each kind. With fewer, slow history would keep the latest round waiting for a connection.
-	maxReadConnections = maxConcurrentReads + maxLinkingStreams + maxConcurrentChecks + 4 + int(checkKindCount)
+	cachedRoundCount  = 64
+	cachedResultCount = 4096
+	// maxBackgroundWait is how long a read waits for a fork claim or a checkpoint write that it has
+	// started. Each normally ends much sooner, and its result then precedes the read's.
+	maxBackgroundWait = time.Second
+	// maxProvingStreams bounds the subscriptions that request proofs of past rounds.
+	maxProvingStreams = 16
+	// maxReadConnections leaves 16 for the latest round and its proofs, which would otherwise wait behind slow history.
+	maxReadConnections = failover.MaxBulkReads + failover.MaxSmallReads + maxProvingStreams + 16
 	// maxConcurrentConnects bounds the subscriptions that wait for the response of a new stream.
 	maxConcurrentConnects = 512
 )
@@ -64,38 +70,59 @@ type Options struct {
 	// OnCheckpointError observes each failed write of CheckpointFile, which stops no read. It must not
 	// call Close. By default the failure is a warning of slog.Default.
 	OnCheckpointError func(err error)
+	// OnTruncation observes once each restart that has dropped verified rounds. It must not read from the client.
+	// By default the truncation is a warning of slog.Default.
+	OnTruncation func(truncation *TruncatedError)
 	// Now is the wall clock for the age of values and checkpoints.
 	Now func() time.Time
 }
 
 // Client is safe for concurrent use.
 type Client struct {
-	*verifier
-	options         Options
-	isHedgeAdaptive bool
-	pool            *endpointPool
-	saver           *checkpointSaver
-	forkWatcher     forkWatcher
-	// These hold one element per running read, and per subscription that is connecting.
-	readSlots, connectSlots chan struct{}
+	options   Options
+	genesis   *chain.Genesis
+	networkID chain.Hash
+	now       func() time.Time
 
-	// roundReads has the key latestRoundKey for the latest round.
-	roundReads sharedReads[uint64, *Snapshot]
-	lastPrices atomic.Pointer[lastPriceCache]
-	// pricedRounds maps a pair to a round in which GetLastPrice has seen a price. It outlives lastPrices.
-	pricedRounds sync.Map
-	delistings   delistingCache
-	views        viewSet
-	polls        pollState
-	// hasLatestReadFailed describes the last read of the latest round.
-	hasLatestReadFailed atomic.Bool
-	// refreshedAt is the start of the last refresh of the checkpoint, or nil if the next one stays due.
-	refreshedAt atomic.Pointer[time.Time]
-	// isRefreshIncomplete is set if the last refresh has left the checkpoint stale without the answer of every endpoint.
-	isRefreshIncomplete atomic.Bool
-	// backgroundRefreshAt is the start of the last refresh for a subscription, whatever its outcome.
-	backgroundRefreshAt atomic.Pointer[time.Time]
-	refreshTask         refreshTask
+	trust *trust.Verifier
+	// forked ends once a fork has stopped the client.
+	forked     context.Context
+	markForked context.CancelFunc
+	// lastTruncation outlives its acknowledgement.
+	lastTruncation atomic.Pointer[TruncatedError]
+	// unconfirmedEndpoints holds those that have not answered a cross-check.
+	unconfirmedEndpoints sync.Map
+	refresh              refreshState
+
+	file        checkpointFile
+	saver       *checkpointSaver
+	forkWatcher forkWatcher
+
+	pool  *failover.Pool
+	tasks *failover.Tasks
+	polls pollState
+	views viewSet
+	// connectSlots holds one element per subscription that is connecting.
+	connectSlots chan struct{}
+	provingSlots *semaphore.Weighted
+	// streamedRounds has the newest round that each endpoint has delivered to a subscription.
+	streamedRounds map[*apiclient.Client]*atomic.Uint64
+
+	// The latest round has the number latestRoundKey in these keys.
+	roundReads                failover.SharedFetches[uint64, *Snapshot]
+	pairReads, lastPriceReads failover.SharedFetches[pairRound, pairResult]
+	proofs                    proofFetches
+
+	// snapshots holds recently verified rounds by number. Whoever verifies a round holds its element
+	// of roundMutexes, so that all subscriptions of a client share that work.
+	snapshots    *lru.Cache[uint64, *Snapshot]
+	roundMutexes [cachedRoundCount]sync.Mutex
+	pairResults  *lru.Cache[pairRound, pairResult]
+	// unpricedRanges maps a pair to its unpricedRange.
+	unpricedRanges sync.Map
+	listings       format1Listings
+	// spellings maps spellings such as btc/usd to their pair.
+	spellings spellingCache[string]
 }
 
 // LoadGenesis reads and validates a genesis file.
@@ -116,55 +143,114 @@ func New(options Options) (*Client, error) {
 	if len(options.Endpoints) == 0 {
 		return nil, errors.New("Options.Endpoints is empty, expected at least one URL")
 	}
+	return newClient(options, true)
+}
+
+// applyDefaults returns the validated options, with a value in each optional field that has a default.
+func applyDefaults(options Options) (Options, error) {
+	if options.Genesis == nil {
+		return options, errors.New("Options.Genesis is nil")
+	}
 	if min(options.HedgeDelay, options.RequestTimeout) < 0 {
-		return nil, fmt.Errorf("Options.HedgeDelay is %s and Options.RequestTimeout is %s, expected positive durations",
+		return options, fmt.Errorf("Options.HedgeDelay is %s and Options.RequestTimeout is %s, expected positive durations",
 			options.HedgeDelay, options.RequestTimeout)
 	}
-	isHedgeAdaptive := options.HedgeDelay == 0
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, DefaultHedgeDelay)
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
-
-	verifier, err := newVerifier(options)
-	if err != nil {
-		return nil, err
+	options.MaxCheckpointAge = cmp.Or(options.MaxCheckpointAge, DefaultMaxCheckpointAge)
+	if options.Now == nil {
+		options.Now = time.Now
 	}
-	saver, err := newCheckpointSaver(verifier.trust, verifier.tasks, options.OnCheckpointError)
+	if options.OnCheckpointError == nil {
+		options.OnCheckpointError = func(err error) { slog.Warn("cannot save the oracle checkpoint, reads continue", "error", err) }
+	}
+	if options.OnTruncation == nil {
+		options.OnTruncation = func(err *TruncatedError) {
+			slog.Warn("the oracle has lost history, latest reads continue", "error", err)
+		}
+	}
+	return options, nil
+}
+
+// newClient accepts options without endpoints. It writes no file unless isWriter is set.
+func newClient(given Options, isWriter bool) (*Client, error) {
+	options, err := applyDefaults(given)
 	if err != nil {
 		return nil, err
 	}
 	c := &Client{
-		verifier: verifier, options: options, isHedgeAdaptive: isHedgeAdaptive, saver: saver,
-		readSlots: make(chan struct{}, maxConcurrentReads), connectSlots: make(chan struct{}, maxConcurrentConnects),
+		options: options, genesis: options.Genesis, networkID: options.Genesis.NetworkID(), now: options.Now,
+		file: checkpointFile{options.CheckpointFile, options.Genesis}, tasks: failover.NewTasks(),
+		connectSlots: make(chan struct{}, maxConcurrentConnects), provingSlots: semaphore.NewWeighted(maxProvingStreams),
+		polls:    pollState{lastPolls: map[*apiclient.Client]poll{}, nextTimes: map[*apiclient.Client]time.Time{}},
+		listings: format1Listings{pairs: map[string]termRange{}},
 	}
-	c.delistings.hasSkippedTerms = len(c.Checkpoint().Terms) > 2
-	c.delistings.answeredHashes = map[*endpoint]chain.Hash{}
-	c.polls.lastPolls = map[*endpoint]poll{}
-	c.polls.nextTimes = map[*endpoint]time.Time{}
+	c.forked, c.markForked = context.WithCancel(context.Background())
+	// These fail only for a size below 1.
+	c.snapshots, _ = lru.New[uint64, *Snapshot](cachedRoundCount)
+	c.pairResults, _ = lru.New[pairRound, pairResult](cachedResultCount)
+	if err := c.loadRoot(); err != nil {
+		return nil, err
+	}
+	if !isWriter {
+		c.file.path = ""
+	}
+	if c.saver, err = newCheckpointSaver(c); err != nil {
+		return nil, err
+	}
 
-	streamClient := cmp.Or(options.HTTPClient, newHTTPClient(options.RequestTimeout, 0))
-	endpoints := make([]*endpoint, len(options.Endpoints))
+	endpoints := make([]*apiclient.Client, len(options.Endpoints))
+	transport := apiclient.Options{Timeout: options.RequestTimeout, HTTPClient: options.HTTPClient, MaxConnections: maxReadConnections}
 	for index, baseURL := range options.Endpoints {
-		readClient := cmp.Or(options.HTTPClient, newHTTPClient(options.RequestTimeout, maxReadConnections))
-		endpoints[index], err = newEndpoint(baseURL, readClient, streamClient, options.RequestTimeout)
-		if err != nil {
+		if endpoints[index], err = apiclient.New(baseURL, transport); err != nil {
 			return nil, err
 		}
-		endpoints[index].checkMinRoundHeader = c.checkMinRoundHeader
 	}
-	c.linkSources = endpoints
-	c.pool = newEndpointPool(endpoints, c.tasks, c.probeEndpoint)
+	c.streamedRounds = map[*apiclient.Client]*atomic.Uint64{}
+	for _, e := range endpoints {
+		c.streamedRounds[e] = new(atomic.Uint64)
+	}
+	c.pool = failover.NewPool(failover.Options{
+		Endpoints: endpoints, Timeout: options.RequestTimeout, HedgeDelay: options.HedgeDelay, IsHedgeAdaptive: given.HedgeDelay == 0,
+		Probe: c.probeEndpoint, OnError: options.OnEndpointError, Tasks: c.tasks,
+	})
 	return c, nil
 }
 
-// newHTTPClient bounds the connections to each host by maxConnections.
-// With 0 they are unbounded and never reused, which suits streams.
-func newHTTPClient(timeout time.Duration, maxConnections int) *http.Client {
-	options := httpclient.Options{Timeout: timeout, MaxConnections: maxConnections, MaxIdleConnections: maxConnections}
-	transport := httpclient.NewTransport(options)
-	// With HTTP/2, history would congest the connection of the latest round, and keep a dead one from becoming idle.
-	transport.Protocols = new(http.Protocols)
-	transport.Protocols.SetHTTP1(true)
-	return httpclient.NewClient(transport)
+// loadRoot sets c.trust from the checkpoint file and the files beside it, or else from the genesis file.
+func (c *Client) loadRoot() error {
+	stored, fork, err := c.file.load()
+	if err != nil {
+		return err
+	}
+	c.trust = c.newVerifier(cmp.Or(stored, trust.NewGenesisCheckpoint(c.genesis)))
+	// An old genesis file fails only the verified reads, so that such a client can still ask for a status.
+	if stored != nil {
+		if err := c.trust.CheckRoot(); err != nil {
+			return fmt.Errorf("checkpoint file %s: %w", c.file.path, err)
+		}
+		if committee := c.file.loadCommittee(); committee != nil {
+			c.trust.AddCommittee(committee)
+		}
+	}
+	c.trust.RestoreFork(fork)
+	return nil
+}
+
+// newVerifier returns a verifier whose fork alarm stops the client.
+func (c *Client) newVerifier(root *Checkpoint) *trust.Verifier {
+	return trust.NewVerifier(trust.Options{
+		Genesis: c.genesis, Root: root, Now: c.now, MaxAge: c.options.MaxCheckpointAge, IsExpiredTrusted: c.options.TrustExpiredCheckpoint,
+		SaveFork: func(fork *ForkError) error {
+			defer c.stopAtFork(fork)
+			return c.file.saveFork(fork)
+		},
+	})
+}
+
+func (c *Client) stopAtFork(fork *ForkError) {
+	c.trust.RestoreFork(fork)
+	c.markForked()
 }
 
 // Close writes the checkpoint file and closes idle connections. Subscriptions and views are closed separately.
@@ -173,14 +259,17 @@ func (c *Client) Close() error { return c.CloseContext(context.Background()) }
 // CloseContext is Close, but waits for another process's lock of the checkpoint file only until ctx ends.
 // It completes a write that has begun.
 func (c *Client) CloseContext(ctx context.Context) error {
-	c.tasks.stop()
+	c.tasks.Stop()
+	err := c.saver.save(ctx)
+	// The comparison with another process's checkpoint can start tasks.
+	c.tasks.Stop()
 	if c.options.HTTPClient == nil {
-		for _, e := range c.pool.endpoints {
-			e.readClient.CloseIdleConnections()
+		for _, e := range c.pool.Endpoints {
+			e.CloseIdleConnections()
 		}
 	}
-	return c.saver.save(ctx)
+	return err
 }
 
 // Checkpoint returns what the client has verified so far.
-func (c *Client) Checkpoint() Checkpoint { return *c.trust.current.Load() }
+func (c *Client) Checkpoint() Checkpoint { return *c.trust.GetCheckpoint() }

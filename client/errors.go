@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
 )
 
 // Errors to test with errors.Is. When every endpoint fails, the error matches each endpoint's cause.
@@ -24,33 +25,47 @@ var (
 	// ErrDelisted also matches ErrNotListed, and adds that an earlier committee listed the pair.
 	ErrDelisted = fmt.Errorf("delisted (%w any more)", ErrNotListed)
 	// ErrUnverifiable is a malformed, forged or replayed answer, or one from another network.
-	ErrUnverifiable = errors.New("unverifiable answer")
+	ErrUnverifiable = trust.ErrUnverifiable
 	// ErrNotPublished means that an endpoint does not have the round yet.
-	ErrNotPublished = errors.New("not published")
+	ErrNotPublished = trust.ErrNotPublished
 	// ErrPruned means that an endpoint no longer has the data.
-	ErrPruned = errors.New("pruned")
+	ErrPruned = trust.ErrPruned
 	// ErrUnavailable means that an endpoint is unreachable, behind, overloaded or refuses the request.
-	ErrUnavailable = errors.New("unavailable")
+	ErrUnavailable = trust.ErrUnavailable
 	// ErrCheckpointExpired means that the root of trust, a checkpoint or the genesis file, is older
 	// than Options.MaxCheckpointAge.
-	ErrCheckpointExpired = errors.New("checkpoint has expired")
+	ErrCheckpointExpired = trust.ErrCheckpointExpired
 	// ErrFork matches a *ForkError.
-	ErrFork = errors.New("fork")
+	ErrFork = trust.ErrFork
 	// ErrBeforeFirstRound means that a time precedes the first published round.
 	ErrBeforeFirstRound = errors.New("before the first round")
 	// ErrIncomplete matches a *GapError.
 	ErrIncomplete = errors.New("incomplete")
+	// ErrUnknown matches an *UnknownError.
+	ErrUnknown = errors.New("unknown")
+	// ErrTruncated matches a *TruncatedError.
+	ErrTruncated = trust.ErrTruncated
+	// ErrUnsupportedFormat means that an endpoint or a file has a newer format than this release reads.
+	ErrUnsupportedFormat = chain.ErrUnsupportedFormat
 )
 
-// NoPriceError is the certified result that too few members priced a pair.
+// NoPriceError is the certified result that a pair has no firm price, or none within the limits of GetPriceWithin.
 type NoPriceError struct {
 	Pair        string
 	Round       uint64
 	TimestampMs int64
+	// The remaining fields are as in Result.
+	Bounds
+	Reason          chain.Reason
+	LastPricedRound uint64
 }
 
 func (e *NoPriceError) Error() string {
-	return fmt.Sprintf("%s is no_price in round %d", e.Pair, e.Round)
+	message := fmt.Sprintf("%s is no_price in round %d", e.Pair, e.Round)
+	if e.Reason != 0 {
+		message += ": " + e.Reason.String()
+	}
+	return message
 }
 
 // Unwrap returns ErrNoPrice.
@@ -80,27 +95,11 @@ func (e *StaleError) Unwrap() error { return ErrStale }
 // Is reports whether target is ErrFuture and the round lies in the future.
 func (e *StaleError) Is(target error) bool { return target == ErrFuture && e.Age < 0 }
 
-// ForkError holds two final rounds that no chain can contain together: more than a third of a
-// committee's weight has signed both. The client cannot tell which branch is right, so it stops.
-type ForkError struct {
-	// Trusted was verified first. Its certificate is zero if it came from a checkpoint file of
-	// format 1 or from the caller of SubscribeAfter.
-	Trusted     chain.CertifiedHeader
-	Conflicting chain.CertifiedHeader
-	// File holds both, if the client has a checkpoint file.
-	File string
-}
+// ForkError holds two final rounds that no chain can contain together. The client cannot tell which branch is right, so it stops.
+type ForkError = trust.ForkError
 
-func (e *ForkError) Error() string {
-	message := fmt.Sprintf("the network has forked: %v", chain.CheckSameChain(&e.Trusted.Header, &e.Conflicting.Header))
-	if e.File != "" {
-		message += fmt.Sprintf("; both certificates are in %s, and reads fail until that file is moved away", e.File)
-	}
-	return message
-}
-
-// Unwrap returns ErrFork and ErrUnverifiable.
-func (e *ForkError) Unwrap() []error { return []error{ErrFork, ErrUnverifiable} }
+// TruncatedError means that a certified restart has dropped rounds that the client had verified.
+type TruncatedError = trust.TruncatedError
 
 // GapError carries an average whose window the pair's prices do not cover entirely.
 type GapError struct{ Average *chain.Average }
@@ -128,14 +127,32 @@ func (e *SkippedError) Error() string {
 // Unwrap returns ErrSkipped.
 func (e *SkippedError) Unwrap() error { return ErrSkipped }
 
-// markUnverifiable classifies the error of a failed check, and passes nil through.
-func markUnverifiable(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: %w", ErrUnverifiable, err)
+// UnknownError means that Round may have been certified before a restart, but that the chain proves no result for it.
+type UnknownError struct {
+	Round uint64
+	// NextRound is the first published round after the restart. It is 0 if Round is the restart's uncertified base.
+	NextRound uint64
 }
 
-func newUnverifiableError(format string, arguments ...any) error {
-	return markUnverifiable(fmt.Errorf(format, arguments...))
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("round %d is unknown: the network has restarted without its certificate", e.Round)
+}
+
+// Unwrap returns ErrUnknown.
+func (e *UnknownError) Unwrap() error { return ErrUnknown }
+
+// newGapError returns why round, which lies in the gap before the verified header next, has no result.
+func newGapError(round uint64, next *chain.Header) error {
+	if next.IsUnknown(round) {
+		return &UnknownError{round, next.Round}
+	}
+	return &SkippedError{round, next.Round}
+}
+
+// unwrapUnknown returns the *UnknownError that one endpoint has proven in place of the failures of all, and else err.
+func unwrapUnknown(err error) error {
+	if unknown, ok := errors.AsType[*UnknownError](err); ok {
+		return unknown
+	}
+	return err
 }

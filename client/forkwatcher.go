@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
 const (
@@ -21,16 +23,16 @@ type forkWatcher struct {
 
 // loadForkIfDue reads the fork file at most once per forkFileInterval. An unreadable one stops only the next process.
 func (c *Client) loadForkIfDue(ctx context.Context) {
-	if c.trust.file.path == "" || !c.forkWatcher.beginLoad() {
+	if c.file.path == "" || !c.forkWatcher.beginLoad() {
 		return
 	}
-	done := c.tasks.start(func(context.Context) {
+	done := c.tasks.Start(func(context.Context) {
 		defer c.forkWatcher.endLoad()
-		if fork, _ := c.trust.file.loadFork(); fork != nil && c.trust.fork.CompareAndSwap(nil, fork) {
-			c.trust.markForked()
+		if fork, _ := c.file.loadFork(); fork != nil {
+			c.stopAtFork(fork)
 		}
 	})
-	waitForTask(ctx, done, maxForkFileWait)
+	failover.WaitForTask(ctx, done, maxForkFileWait)
 }
 
 func (w *forkWatcher) beginLoad() (isDue bool) {

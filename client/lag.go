@@ -1,8 +1,6 @@
 package client
 
-import (
-	"time"
-)
+import "time"
 
 // lagMonitor detects an endpoint that keeps a subscriber behind by sending each round before the silence timeout.
 type lagMonitor struct {

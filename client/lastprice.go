@@ -3,231 +3,209 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
-// errNoLastPrice is unsigned, so the next endpoint is asked too. It is no failure of the endpoint.
-var errNoLastPrice = errors.New("the endpoint has no priced result of the pair")
+// minScanRounds is the first page of a search in rounds of format 1. A node serves a range of that size before other history.
+const minScanRounds = 16
 
-// lastPriceCache holds, for each pair that GetLastPrice has found a price of, the newest one.
-type lastPriceCache struct {
-	client *Client
-	// anchorRound starts the oldest term whose certificates the entries rely on.
-	anchorRound uint64
-	searches    sharedReads[lastPriceKey, *Price]
-	mutex       sync.Mutex
-	entries     map[string]lastPriceEntry
-}
-
-type lastPriceKey struct {
-	pair        string
-	latestRound uint64
-}
-
-// lastPriceEntry is the result for the rounds up to latestRound.
-type lastPriceEntry struct {
-	price       *Price
-	latestRound uint64
-}
-
-// getLastPriceCache discards the entries once a committee that they rely on has retired.
-func (c *Client) getLastPriceCache() *lastPriceCache {
-	cache, anchorRound := c.lastPrices.Load(), c.findAnchorTerm().FirstRound
-	if cache == nil || cache.anchorRound < anchorRound {
-		c.lastPrices.CompareAndSwap(cache, &lastPriceCache{client: c, anchorRound: anchorRound, entries: map[string]lastPriceEntry{}})
-	}
-	return c.lastPrices.Load()
-}
-
-// update merges price, which may be nil, as the result for the rounds up to latestRound, which may be 0.
-func (l *lastPriceCache) update(pair string, price *Price, latestRound uint64) lastPriceEntry {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	entry := l.entries[pair]
-	if entry.price == nil || price != nil && price.Round > entry.price.Round {
-		entry.price = price
-	}
-	if entry.price != nil {
-		entry.latestRound = max(entry.latestRound, entry.price.Round, latestRound)
-		l.entries[pair] = entry
-		l.client.pricedRounds.LoadOrStore(pair, entry.price.Round)
-	}
-	return entry
-}
-
-// GetLastPrice returns the newest priced result of pair under its own round and timestamp, also
-// after a delisting. A stale one comes inside a *StaleError. The proof that it is the newest takes
-// the pair's result in every later round, which a client downloads once for each committee.
+// GetLastPrice returns the newest firm price of pair under its own round and timestamp, also after a delisting.
+// A stale one comes inside a *StaleError. If the pair has never had a price, it fails as GetPrice does.
 func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) {
 	pair, err := chain.NormalizePair(pair)
 	if err != nil {
 		return nil, err
 	}
-	latest, err := c.readLatestRound(ctx)
+	result, err := c.readLatestResult(ctx, pair)
 	if err != nil {
 		return nil, err
 	}
-	if stale := latest.CheckAge(); errors.Is(stale, ErrFuture) {
-		// On this clock an older price could pass as fresh.
-		return latest.GetPrice(pair)
+	// On a clock that is behind, an older price could pass as fresh.
+	if !trust.IsInFuture(c.genesis, result.header.Round, c.now().UnixMilli()) {
+		priced, err := c.findLastPrice(ctx, pair, result)
+		if err := cmp.Or(c.trust.GetFork(), err); err != nil {
+			return nil, unwrapUnknown(err)
+		}
+		result = *cmp.Or(priced, &result)
 	}
-
-	price, err := c.getLastPriceCache().findLastPrice(ctx, latest, pair)
-	if err != nil {
-		return nil, err
-	}
-	if price == nil {
-		c.findDelisting(ctx, latest.Committee, latest.Header.Round, pair)
-		return latest.GetPrice(pair)
-	}
-	price = new(*price)
-	if stale := c.checkAge(price.Round, price.TimestampMs); stale != nil {
+	price, err := c.getPairPrice(ctx, pair, result)
+	if stale := c.checkAge(result.header.Round, c.genesis.QuoteTimeMs(result.header)); stale != nil {
 		stale.Price = price
 		return nil, stale
 	}
-	return price, nil
+	return price, err
 }
 
-// findLastPrice returns the shared newest price of pair up to the round latest, or nil if there is none.
-func (l *lastPriceCache) findLastPrice(ctx context.Context, latest *Snapshot, pair string) (*Price, error) {
-	key := lastPriceKey{pair, latest.Header.Round}
-	price, _ := latest.GetHistoricalPrice(pair)
-	if price == nil && l.update(pair, nil, 0).latestRound < key.latestRound {
-		var err error
-		price, err = l.searches.share(ctx, key, func(ctx context.Context) (*Price, error) { return l.searchEndpoints(ctx, key) })
-		if price == nil {
-			return nil, err
-		}
-	}
-	return l.update(pair, price, key.latestRound).price, nil
-}
-
-// searchEndpoints returns nil if an endpoint denies that the pair has had a price, and no other shows one.
-// Only the first page of a proof is hedged, because copies of the others would compete for the client's link.
-func (l *lastPriceCache) searchEndpoints(ctx context.Context, key lastPriceKey) (*Price, error) {
-	search := func(kind readKind, maxProofRounds uint64) (*Price, error) {
-		return tryEndpoints(ctx, l.client, kind, func(ctx context.Context, e *endpoint) (*Price, error) {
-			return l.searchLastPrice(ctx, e, key, maxProofRounds)
+// readLatestResult returns the result of pair in the latest round. It requests that result alone, unless the client
+// already has the whole round, or only the comparison of all endpoints can tell whether the answer is the latest.
+func (c *Client) readLatestResult(ctx context.Context, pair string) (pairResult, error) {
+	if root := c.trust.GetCheckpoint(); hasHistoryProofs(root) && c.getCachedRound(root.Header.Round) == nil {
+		result, err := c.pairReads.ShareFetch(ctx, pairRound{pair, latestRoundKey}, func(ctx context.Context) (pairResult, error) {
+			return tryEndpoints(ctx, c, failover.SmallRead, func(ctx context.Context, e *apiclient.Client) (pairResult, error) {
+				return c.fetchLatestResult(ctx, e, pair)
+			})
 		})
+		if err != nil || result.isCertified && result.header.Round >= root.Header.Round && !c.isOverdue(result.header.Round+1) {
+			return result, err
+		}
 	}
-	price, err := search(smallRead, minHeaderPageRounds)
-	if price == nil && err == nil {
-		price, err = search(bulkRead, key.latestRound)
-	}
-	if !errors.Is(err, errNoLastPrice) || ctx.Err() != nil {
-		return price, err
-	}
-	stored, _ := l.client.pricedRounds.Load(key.pair)
-	if round, isKnown := stored.(uint64); isKnown && round <= key.latestRound {
-		return nil, fmt.Errorf("%w: round %d prices %s, but %w", ErrUnavailable, round, key.pair, err)
-	}
-	return nil, nil
-}
-
-// searchLastPrice fails with errNoLastPrice if no fresh round has a price, and neither e nor the client knows an older one.
-// It returns nil if the proof is incomplete after maxProofRounds rounds.
-func (l *lastPriceCache) searchLastPrice(ctx context.Context, e *endpoint, key lastPriceKey, maxProofRounds uint64) (*Price, error) {
-	c := l.client
-	endRound := min(max(1, c.genesis.RoundAt(c.now().UnixMilli()-c.genesis.MaxPriceAgeMs())), key.latestRound)
-	if fresh, err := c.findNewestPrice(ctx, e, key.pair, endRound, key.latestRound); fresh != nil || err != nil {
-		return fresh, err
-	}
-
-	claimed, err := c.fetchLastPriced(ctx, e, key.pair, key.latestRound)
+	latest, err := c.readLatestRound(ctx)
 	if err != nil {
-		return nil, err
+		return pairResult{}, err
 	}
-	if l.update(key.pair, claimed, 0).price == nil {
-		return nil, errNoLastPrice
+	result := pairResult{header: &latest.Header, committee: latest.Committee, isCertified: true}
+	if index := latest.Committee.FindPair(pair); index >= 0 {
+		result.result, result.isListed = latest.round.Results[index], true
 	}
-	return l.proveLastPrice(ctx, e, key.pair, endRound, maxProofRounds)
+	return result, nil
 }
 
-// proveLastPrice returns the cached price of pair, once no later round before endRound has one. The cache keeps the progress.
-func (l *lastPriceCache) proveLastPrice(ctx context.Context, e *endpoint, pair string, endRound, maxProofRounds uint64) (*Price, error) {
-	entry := l.update(pair, nil, 0)
-	partEnd := min(entry.latestRound+1+maxProofRounds, endRound)
-	for entry.latestRound+1 < endRound {
-		if entry.latestRound+1 >= partEnd {
-			return nil, nil
-		}
-		rounds, err := l.fetchProofPage(ctx, e, pair, partEnd)
-		if err != nil {
-			return nil, err
-		}
-		results, err := l.client.verifyPairRange(ctx, e, pair, rounds)
-		if err != nil {
-			return nil, err
-		}
-		for _, result := range results {
-			if result.header.Round < endRound && result.result.IsPriced() {
-				return nil, newUnverifiableError("round %d has a newer price of %s than the last_priced result", result.header.Round, pair)
+func (c *Client) fetchLatestResult(ctx context.Context, e *apiclient.Client, pair string) (pairResult, error) {
+	round, err := apiclient.GetJSON[schema.Round](ctx, e, "/v1/rounds/latest?proof=true&pairs="+pair, schema.MaxPairRoundElements)
+	if err != nil {
+		return pairResult{}, c.findHiddenFork(ctx, e, err)
+	}
+	results, err := c.newSource(e).verifyPairRounds(ctx, pair, []schema.Round{*round}, trust.Attachments{Window: round.History})
+	if err != nil {
+		return pairResult{}, err
+	}
+	return results[0], nil
+}
+
+// findLastPrice returns the newest priced result of pair up to the round of result, or nil if there is none.
+func (c *Client) findLastPrice(ctx context.Context, pair string, result pairResult) (_ *pairResult, err error) {
+	search := lastPriceSearch{client: c, pair: pair}
+	for !result.result.IsPriced() {
+		round := result.result.LastPricedRound
+		if round == 0 {
+			if round, err = search.findEarlierRound(ctx, result); round == 0 {
+				return nil, err
 			}
 		}
-		last := results[len(results)-1]
-		nextRound := last.header.Round + 1
-		if last.committee.FindPair(pair) < 0 {
-			nextRound = l.client.trust.current.Load().findTermEnd(last.header.Round)
+		key := pairRound{pair, round}
+		var isCached bool
+		if result, isCached = c.getCachedResult(key); !isCached {
+			result, err = c.lastPriceReads.ShareFetch(ctx, key, func(ctx context.Context) (pairResult, error) {
+				return tryEndpoints(ctx, c, failover.SmallRead, c.newPairRoundAttempt(key))
+			})
 		}
-		entry = l.update(pair, nil, min(nextRound, endRound)-1)
-	}
-	return entry.price, nil
-}
-
-// fetchProofPage continues where any concurrent proof has ended. A short rest does not queue behind other pages.
-func (l *lastPriceCache) fetchProofPage(ctx context.Context, e *endpoint, pair string, endRound uint64) ([]schema.Round, error) {
-	selectRange := func(roundCount uint64) (from, to uint64) {
-		from = min(l.update(pair, nil, 0).latestRound+1, endRound-1)
-		return from, min(from+roundCount, endRound) - 1
-	}
-	if from, to := selectRange(minHeaderPageRounds); to == endRound-1 {
-		return e.fetchWholeRange(ctx, pair, from, to)
-	}
-	return e.fetchAdaptivePage(ctx, pair, selectRange)
-}
-
-// findNewestPrice verifies at least the rounds from round from until before latestRound, and returns nil if none prices pair.
-func (c *Client) findNewestPrice(ctx context.Context, e *endpoint, pair string, from, latestRound uint64) (newest *Price, err error) {
-	for from < latestRound {
-		results, err := c.fetchPairRange(ctx, e, pair, from, int(min(latestRound-from, MaxRangeRounds)))
 		if err != nil {
 			return nil, err
 		}
-		for _, result := range results {
-			price, _ := c.getPairPrice(pair, result)
-			newest = cmp.Or(price, newest)
-			from = result.header.Round + 1
-		}
-		if from < latestRound && len(results) < MaxRangeRounds {
-			return nil, fmt.Errorf("%w: the range ends before round %d, and round %d is verified", ErrUnavailable, from, latestRound)
+		if result.header.Round != round {
+			return nil, newGapError(round, result.header)
 		}
 	}
-	return newest, nil
+	return &result, nil
 }
 
-// fetchLastPriced returns the authentic price that e calls the newest, or nil if e has none.
-func (c *Client) fetchLastPriced(ctx context.Context, e *endpoint, pair string, latestRound uint64) (*Price, error) {
-	path := fmt.Sprintf("/v1/prices/%s?last_priced=true&min_round=%d", pair, latestRound)
-	decoded, err := getJSON[schema.Price](ctx, e, path, schema.MaxPairRoundElements)
-	if slices.Contains([]string{schema.CodeDelisted, schema.CodeUnknownPair, schema.CodeNeverPriced}, getErrorCode(err)) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+// lastPriceSearch looks behind a result that names no last priced round: one of format 1, or of a listing without a price.
+type lastPriceSearch struct {
+	client *Client
+	pair   string
+	// isClaimed is set once an endpoint has claimed that the pair has had a price.
+	isClaimed bool
+}
+
+// unpricedRange states that a pair has no price in the rounds of format 1 after round after, up to round last.
+type unpricedRange struct{ after, last uint64 }
+
+// findEarlierRound takes an unpriced result. It returns an earlier round whose successors up to that result have no price,
+// or 0 if no earlier round has one.
+func (s *lastPriceSearch) findEarlierRound(ctx context.Context, result pairResult) (round uint64, err error) {
+	checkpoint := s.client.trust.GetCheckpoint()
+	if !result.isListed && !result.needsFormat1Listing(s.pair) {
+		return checkpoint.FindHandoverRound(result.committee.FindFormerPair(s.pair).CommitteeHash), nil
 	}
-	round := schema.Round{CertifiedHeader: decoded.CertifiedHeader, Prices: []schema.PairResult{decoded.PairResult}}
-	results, err := c.verifyPairRange(ctx, e, pair, []schema.Round{round})
-	if err != nil {
-		return nil, err
+	if err := s.requestClaim(ctx); !s.isClaimed {
+		return 0, err
 	}
-	price, reason := c.getPairPrice(pair, results[0])
-	if reason != nil {
-		return nil, newUnverifiableError("last_priced result has no price: %s", reason.Error())
+	if result.isListed && result.header.FormatVersion == chain.Format1 {
+		return s.scanFormat1Rounds(ctx, result.header)
 	}
-	return price, nil
+
+	isSameListing := result.isListed
+	for _, term := range slices.Backward(checkpoint.Terms[:checkpoint.FindTermIndex(result.header.Round)]) {
+		committee, err := s.client.GetCommittee(ctx, term.CommitteeHash)
+		if err != nil {
+			return 0, err
+		}
+		if committee.FindPair(s.pair) < 0 {
+			isSameListing = false
+		} else if !isSameListing {
+			return checkpoint.FindHandoverRound(term.CommitteeHash), nil
+		}
+		if former := committee.FindFormerPair(s.pair); former != nil {
+			return checkpoint.FindHandoverRound(former.CommitteeHash), nil
+		}
+	}
+	return 0, nil
+}
+
+// requestClaim sets isClaimed, unless an endpoint denies that the pair has had a price and no other claims one.
+// Without that denial, the search for a pair that has never had a price would read its whole history.
+func (s *lastPriceSearch) requestClaim(ctx context.Context) error {
+	c := s.client
+	if _, isScanned := c.unpricedRanges.Load(s.pair); isScanned || s.isClaimed {
+		s.isClaimed = true
+		return nil
+	}
+	var isDenied atomic.Bool
+	endpoints, _ := c.pool.OrderEndpoints()
+	_, err := failover.Hedge(ctx, endpoints, c.options.HedgeDelay, func(ctx context.Context, e *apiclient.Client) (*schema.Price, error) {
+		claim, err := apiclient.GetJSON[schema.Price](ctx, e, "/v1/prices/"+s.pair+"?last_priced=true", schema.MaxPairRoundElements)
+		if slices.Contains([]string{schema.CodeDelisted, schema.CodeUnknownPair, schema.CodeNeverPriced}, apiclient.GetErrorCode(err)) {
+			isDenied.Store(true)
+		}
+		return claim, err
+	})
+	if s.isClaimed = err == nil; isDenied.Load() {
+		return ctx.Err()
+	}
+	return err
+}
+
+// scanFormat1Rounds reads the results before the unpriced header, newest first, and returns the round of the first price, or 0.
+// The client keeps the progress, so that a later search reads only new rounds.
+func (s *lastPriceSearch) scanFormat1Rounds(ctx context.Context, header *chain.Header) (round uint64, _ error) {
+	c := s.client
+	stored, _ := c.unpricedRanges.Load(s.pair)
+	scanned, _ := stored.(unpricedRange)
+	round = header.PreviousRound
+	for count, kind := uint64(minScanRounds), failover.SmallRead; ; count, kind = min(4*count, MaxRangeRounds), failover.BulkRead {
+		if round <= scanned.last {
+			round = min(round, scanned.after)
+		}
+		if round == 0 {
+			return 0, nil
+		}
+		results, err := tryEndpoints(ctx, c, kind, func(ctx context.Context, e *apiclient.Client) ([]pairResult, error) {
+			results, err := c.fetchPairRange(ctx, e, s.pair, max(round, count)-count+1, int(min(round, count)))
+			if err == nil && results[len(results)-1].header.Round < round {
+				return nil, fmt.Errorf("%w: the range ends before the verified round %d", ErrUnavailable, round)
+			}
+			return results, err
+		})
+		if err != nil {
+			return 0, err
+		}
+		for _, result := range slices.Backward(results) {
+			if result.header.Round != round {
+				continue
+			}
+			c.unpricedRanges.Store(s.pair, unpricedRange{round, header.Round})
+			if result.result.IsPriced() {
+				return round, nil
+			}
+			round = result.header.PreviousRound
+		}
+	}
 }

@@ -4,25 +4,39 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
 // HistoryEntry is one pair's result in one published round.
 type HistoryEntry struct {
 	Round       uint64
 	TimestampMs int64
-	// Price is nil exactly if Reason is a *NoPriceError, ErrDelisted or ErrNotListed.
+	// Incarnation is the round number of the newest restart. The rounds since the previous entry are unknown below it, and else skipped.
+	Incarnation uint64
+	// Price is nil exactly if Reason is a *NoPriceError, an *UnknownError, ErrDelisted or ErrNotListed.
 	Price  *Price
 	Reason error
 }
 
-// pairResult is one pair's verified result. It is zero if the committee does not list the pair.
+// pairResult is one pair's result in a round of the trusted chain.
 type pairResult struct {
-	header    *chain.Header
+	header *chain.Header
+	// committee is the round's own. It may be nil if isListed is true.
 	committee *chain.Committee
 	result    chain.Result
+	// isCertified is false for the base of a restart without its own certificate.
+	isListed, isCertified bool
+}
+
+type pairRound struct {
+	pair  string
+	round uint64
 }
 
 // GetPriceHistory returns the results of pair in 1 to limit consecutive published rounds from round
@@ -33,127 +47,158 @@ func (c *Client) GetPriceHistory(ctx context.Context, pair string, from uint64, 
 		return nil, err
 	}
 	getHeader := func(result pairResult) *chain.Header { return result.header }
-	results, err := readPage(ctx, c, limit, getHeader, func(ctx context.Context, e *endpoint) ([]pairResult, bool, error) {
+	results, err := readPage(ctx, c, from, limit, getHeader, func(ctx context.Context, e *apiclient.Client) ([]pairResult, bool, error) {
 		results, err := c.fetchPairRange(ctx, e, pair, from, limit)
 		return results, len(results) == limit, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	// A later round can be delisted only if the first is, or if a committee of this range lists the pair.
-	c.findDelisting(ctx, results[0].committee, results[0].header.Round, pair)
+	if slices.ContainsFunc(results, func(result pairResult) bool { return result.needsFormat1Listing(pair) }) {
+		c.waitForFormat1Listing(ctx, pair)
+	}
 	entries := make([]HistoryEntry, len(results))
 	for index, result := range results {
-		price, reason := c.getPairPrice(pair, result)
-		entries[index] = HistoryEntry{result.header.Round, c.genesis.QuoteTimeMs(result.header), price, reason}
+		price, reason := c.convertPairResult(pair, result)
+		entries[index] = HistoryEntry{result.header.Round, c.genesis.QuoteTimeMs(result.header), result.header.Incarnation, price, reason}
 	}
 	return entries, nil
 }
 
-func (v *verifier) getPairPrice(pair string, result pairResult) (*Price, error) {
-	index := result.committee.FindPair(pair)
-	if index < 0 {
-		return nil, v.newNotListedError(pair, result.header.Round)
-	}
-	return v.fillPrice(new(Price), result.header, result.committee, index, result.result)
+func (r pairResult) needsFormat1Listing(pair string) bool {
+	return !r.isListed && r.committee.FindFormerPair(pair) == nil
 }
 
-func (c *Client) fetchPairRange(ctx context.Context, e *endpoint, pair string, from uint64, limit int) ([]pairResult, error) {
+// getPairPrice is convertPairResult, after any requests that tell a delisted pair from an unknown one.
+func (c *Client) getPairPrice(ctx context.Context, pair string, result pairResult) (*Price, error) {
+	if result.needsFormat1Listing(pair) {
+		c.waitForFormat1Listing(ctx, pair)
+	}
+	return c.convertPairResult(pair, result)
+}
+
+// convertPairResult returns the price of result, or why it has none.
+func (c *Client) convertPairResult(pair string, result pairResult) (*Price, error) {
+	var totalWeight uint64
+	switch {
+	case !result.isCertified:
+		return nil, &UnknownError{Round: result.header.Round}
+	case !result.isListed:
+		return nil, c.newNotListedError(pair, result.header.Round, result.committee)
+	case result.committee != nil:
+		totalWeight = result.committee.TotalWeight()
+	}
+	return c.fillPrice(new(Price), result.header, pair, result.result, totalWeight)
+}
+
+func (c *Client) getCachedResult(key pairRound) (result pairResult, isCached bool) {
+	c.refreshAgingRoot()
+	result, isCached = c.pairResults.Get(key)
+	return result, isCached && c.trust.IsVerified(result.header.Hash())
+}
+
+// newPairRoundAttempt reads the first published round from key.round on. It fails if that round lacks its certificate,
+// which another endpoint may have.
+func (c *Client) newPairRoundAttempt(key pairRound) failover.AttemptFunc[pairResult] {
+	return func(ctx context.Context, e *apiclient.Client) (pairResult, error) {
+		results, err := c.fetchPairRange(ctx, e, key.pair, key.round, 1)
+		if err != nil {
+			return pairResult{}, err
+		}
+		if !results[0].isCertified && results[0].header.Round == key.round {
+			return pairResult{}, &UnknownError{Round: key.round}
+		}
+		c.pairResults.Add(key, results[0])
+		return results[0], nil
+	}
+}
+
+func (c *Client) fetchPairRange(ctx context.Context, e *apiclient.Client, pair string, from uint64, limit int) ([]pairResult, error) {
 	results, err := c.fetchPairResults(ctx, e, pair, fmt.Sprintf("from=%d", from), limit)
 	if err != nil {
 		return nil, fmt.Errorf("round %d: %w", from, err)
 	}
-	return results, checkFirstRound(results[0].header, from)
+	return results, trust.CheckFirstRound(results[0].header, from)
 }
 
 // fetchPairResults returns 1 to limit consecutive results. The caller checks that they start where query says.
-func (c *Client) fetchPairResults(ctx context.Context, e *endpoint, pair, query string, limit int) ([]pairResult, error) {
-	rounds, err := e.getPairRounds(ctx, pair, query, limit)
+func (c *Client) fetchPairResults(ctx context.Context, e *apiclient.Client, pair, query string, limit int) ([]pairResult, error) {
+	anchor := c.trust.GetCheckpoint()
+	if hasHistoryProofs(anchor) {
+		query += fmt.Sprintf("&proof=true&tree_size=%d", max(anchor.Header.HistorySize(), 1))
+	}
+	rounds, err := e.GetPairRounds(ctx, pair, query, limit)
+	followsRestart := func(round schema.Round) bool { return round.FollowsRestart() }
+	if !hasHistoryProofs(anchor) && slices.ContainsFunc(rounds, followsRestart) {
+		// The endpoint has format 2, and omits an uncertified base unless it is asked for proofs.
+		rounds, err = e.GetPairRounds(ctx, pair, query+"&proof=true", limit)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return c.verifyPairRange(ctx, e, pair, rounds)
+	return c.newSource(e).verifyPairRounds(ctx, pair, rounds, trust.Attachments{Anchor: anchor, Proof: rounds[len(rounds)-1].HistoryProof})
 }
 
-// verifyPairRange checks that rounds are consecutive and hold the results of pair. It verifies one
-// certificate per committee, the last, because each header authenticates its parent by hash.
-func (v *verifier) verifyPairRange(ctx context.Context, source proofSource, pair string, rounds []schema.Round) ([]pairResult, error) {
+// hasHistoryProofs reports whether the network has reached format 2. Nodes of earlier releases refuse a request for proofs.
+func hasHistoryProofs(checkpoint *Checkpoint) bool {
+	return checkpoint.Header.FormatVersion != chain.Format1
+}
+
+// verifyPairRounds checks that rounds are consecutive rounds of the trusted chain, and hold the results of pair.
+func (s source) verifyPairRounds(
+	ctx context.Context, pair string, rounds []schema.Round, attachments trust.Attachments,
+) ([]pairResult, error) {
+	headers := make([]*chain.CertifiedHeader, len(rounds))
 	for index := range rounds {
-		if err := v.checkAncestry(ctx, source, &rounds[index].CertifiedHeader); err != nil {
-			return nil, err
-		}
+		headers[index] = &rounds[index].CertifiedHeader
 	}
-	if err := v.checkLinks(ctx, source, rounds); err != nil {
+	isCertified, err := s.verifyHeaders(ctx, headers, attachments)
+	if err != nil {
 		return nil, err
 	}
-
-	results := make([]pairResult, 0, len(rounds))
+	results := make([]pairResult, len(rounds))
 	for index := range rounds {
-		last := &rounds[index].CertifiedHeader
-		if index < len(rounds)-1 && !last.IsHandover() {
-			continue
-		}
-		committee, err := v.findCommittee(ctx, source, last)
-		if err == nil {
-			err = v.verifyHeader(source, committee, last)
-		}
-		if err != nil {
+		// A pointer into rounds would retain the whole response.
+		results[index] = pairResult{header: new(rounds[index].Header), isCertified: isCertified[index]}
+		if err := s.verifyPairResult(ctx, pair, rounds[index].Prices, &results[index]); err != nil {
 			return nil, err
-		}
-		for len(results) <= index {
-			round := &rounds[len(results)]
-			result, err := verifyPairResult(committee, pair, round)
-			if err != nil {
-				return nil, markUnverifiable(err)
-			}
-			// A pointer into rounds would retain the whole response.
-			results = append(results, pairResult{new(round.Header), committee, result})
 		}
 	}
 	return results, nil
 }
 
-// checkLinks checks that rounds are consecutive and contradict no verified header. If not, it looks for a fork.
-func (v *verifier) checkLinks(ctx context.Context, source proofSource, rounds []schema.Round) error {
-	for index := range rounds {
-		header := &rounds[index].CertifiedHeader
-		if v.trust.isContradicted(&header.Header) {
-			if fork := v.findFork(ctx, source, header); fork != nil {
-				return fork
-			}
-			// A valid certificate displaces a header that expired keys have signed.
-			if v.trust.isContradicted(&header.Header) {
-				return newUnverifiableError("round %d contradicts a verified round", header.Round)
-			}
+// verifyPairResult completes verified, whose header is set, from the prices of an answer.
+// It fetches the round's own committee only if the answer has no path, or the checkpoint's committee cannot locate that.
+func (s source) verifyPairResult(ctx context.Context, pair string, prices []schema.PairResult, verified *pairResult) (err error) {
+	header, committeeHash := verified.header, verified.header.CommitteeHash
+	if len(prices) != 1 || prices[0].Pair != pair {
+		return trust.NewUnverifiableError("round %d has %d prices, expected only the result of %s", header.Round, len(prices), pair)
+	}
+	answer, isFormat1 := &prices[0], header.FormatVersion == chain.Format1
+	result, formErr := answer.ToResult()
+	if formErr == nil && s.verifier.GetLoadedCommittee(committeeHash) == nil {
+		if isFormat1 && answer.PairCount > 0 {
+			verified.result, verified.isListed = result, true
+			return trust.MarkUnverifiable(header.VerifyResultByIndex(pair, answer.PairIndex, answer.PairCount, result, answer.MerklePath))
 		}
-		if index == 0 {
-			continue
-		}
-		parent := &rounds[index-1].CertifiedHeader
-		if err := header.CheckParent(&parent.Header); err != nil {
-			return cmp.Or(v.findFork(ctx, source, parent, header), markUnverifiable(err))
+		if !isFormat1 && result != (chain.Result{}) {
+			committeeHash = s.verifier.GetCheckpoint().Header.CommitteeHash
 		}
 	}
-	return nil
-}
 
-// verifyPairResult takes from the committee, not from the answer, whether pair is listed.
-func verifyPairResult(committee *chain.Committee, pair string, round *schema.Round) (result chain.Result, err error) {
-	if committee.FindPair(pair) < 0 {
-		return result, nil
+	committee, err := s.verifier.LoadCommittee(ctx, s, committeeHash)
+	switch {
+	case err != nil:
+		return err
+	case committeeHash != header.CommitteeHash && committee.FindPairID(pair) < 0:
+		return trust.NewUnverifiableError("round %d has a result of %s, which has no pair ID", header.Round, pair)
+	case committeeHash != header.CommitteeHash:
+		verified.result, verified.isListed = result, true
+		return trust.MarkUnverifiable(header.VerifyResultByID(committee.FindPairID(pair), result, answer.MerklePath))
+	case committee.FindPair(pair) < 0:
+		verified.committee = committee
+		return nil
 	}
-	if len(round.Prices) != 1 {
-		return result, fmt.Errorf("round %d has %d prices, expected 1", round.Round, len(round.Prices))
-	}
-	result, err = round.Prices[0].ToResult()
-	if err != nil {
-		return result, err
-	}
-	if err := round.VerifyResult(committee, pair, result, round.Prices[0].MerklePath); err != nil {
-		return result, err
-	}
-	if name := round.Prices[0].Pair; name != pair {
-		return result, fmt.Errorf("round %d has a result of pair %.50q, expected %s", round.Round, name, pair)
-	}
-	return result, nil
+	verified.committee, verified.result, verified.isListed = committee, result, true
+	return trust.MarkUnverifiable(cmp.Or(formErr, header.VerifyResult(committee, pair, result, answer.MerklePath)))
 }

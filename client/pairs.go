@@ -19,8 +19,7 @@ type PairList struct {
 	Pairs []PairListing `json:"pairs"`
 }
 
-// GetPairs returns the pairs as of the latest round, whatever its age. Every entry is verified, but
-// a delisted pair is missing if every endpoint that answers promptly leaves it out.
+// GetPairs returns the pairs as of the latest round, whatever its age. The committees prove that the list is complete.
 func (c *Client) GetPairs(ctx context.Context) (*PairList, error) {
 	latest, err := c.readLatestRound(ctx)
 	if err != nil {
@@ -33,7 +32,7 @@ func (c *Client) GetPairs(ctx context.Context) (*PairList, error) {
 	if err != nil {
 		return nil, err
 	}
-	delisted, err := c.getDelistings(ctx, header)
+	lastRounds, err := c.listLastListedRounds(ctx, current)
 	if err != nil {
 		return nil, err
 	}
@@ -51,13 +50,12 @@ func (c *Client) GetPairs(ctx context.Context) (*PairList, error) {
 			list.Pairs = append(list.Pairs, PairListing{Pair: pair, Status: schema.StatusPendingListing, EffectiveRound: effectiveRound})
 		}
 	}
-	for _, listing := range delisted {
-		if listing.LastListedRound < header.Round && current.FindPair(listing.Pair) < 0 && upcoming.FindPair(listing.Pair) < 0 {
-			list.Pairs = append(list.Pairs, listing)
+	for pair, lastRound := range lastRounds {
+		if 0 < lastRound && lastRound < header.Round && current.FindPair(pair) < 0 && upcoming.FindPair(pair) < 0 {
+			list.Pairs = append(list.Pairs, PairListing{Pair: pair, Status: schema.CodeDelisted, LastListedRound: lastRound})
 		}
 	}
 	slices.SortFunc(list.Pairs, func(a, b PairListing) int { return strings.Compare(a.Pair, b.Pair) })
-	list.Pairs = slices.CompactFunc(list.Pairs, func(a, b PairListing) bool { return a.Pair == b.Pair })
 	return list, nil
 }
 

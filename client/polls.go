@@ -6,7 +6,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
 // pollCheckInterval is how often a view checks whether polls are due.
@@ -17,13 +22,32 @@ const pollCheckInterval = 100 * time.Millisecond
 type pollState struct {
 	mutex sync.Mutex
 	// nextTimes has the earliest time of the next poll of each endpoint.
-	nextTimes map[*endpoint]time.Time
+	nextTimes map[*apiclient.Client]time.Time
 	// lastPolls has the last poll of each endpoint.
-	lastPolls map[*endpoint]poll
+	lastPolls map[*apiclient.Client]poll
 	// followedSince is when the first subscription began.
 	followedSince time.Time
 	// newest is the newest answer.
 	newest *Snapshot
+	// minLatencyArrival is that of the round that was verified soonest after its sample time, or nil.
+	minLatencyArrival atomic.Pointer[roundArrival]
+}
+
+type roundArrival struct {
+	round      uint64
+	verifiedAt time.Time
+}
+
+// extrapolateTime returns when round arrives with the same latency.
+func (a *roundArrival) extrapolateTime(genesis *chain.Genesis, round uint64) time.Time {
+	return a.verifiedAt.Add(convertMs(genesis.SampleTimeMs(round) - genesis.SampleTimeMs(a.round)))
+}
+
+func (c *Client) recordArrival(round uint64) {
+	now := c.now()
+	if known := c.polls.minLatencyArrival.Load(); known == nil || now.Before(known.extrapolateTime(c.genesis, round)) {
+		c.polls.minLatencyArrival.CompareAndSwap(known, &roundArrival{round, now})
+	}
 }
 
 // poll is awaited until it has an answer or has failed, which closes done, or until deadline.
@@ -36,7 +60,7 @@ type poll struct {
 // verified before its sample time, so an earlier arrival shows that this clock is slow.
 func (c *Client) estimateSampleTime(round uint64, now time.Time) time.Time {
 	remaining := convertMs(c.genesis.SampleTimeMs(round) - now.UnixMilli())
-	if arrival := c.trust.minLatencyArrival.Load(); arrival != nil {
+	if arrival := c.polls.minLatencyArrival.Load(); arrival != nil {
 		clockError := remaining - arrival.extrapolateTime(c.genesis, round).Sub(now)
 		remaining -= min(max(clockError, 0), convertMs(c.genesis.MaxClockSkewMs))
 	}
@@ -52,7 +76,7 @@ func (c *Client) isOverdue(round uint64) bool {
 // pollIfOverdue starts polls for the subscriptions and views, if the round after the newest verified one is overdue.
 // During their first period no arrival has measured the local clock, so it assumes the slowest tolerated one.
 func (c *Client) pollIfOverdue() {
-	if len(c.pool.endpoints) == 1 {
+	if len(c.pool.Endpoints) == 1 {
 		return
 	}
 	c.polls.mutex.Lock()
@@ -60,7 +84,7 @@ func (c *Client) pollIfOverdue() {
 	followTime := time.Since(c.polls.followedSince)
 	c.polls.mutex.Unlock()
 
-	round, delay := c.trust.newestRound.Load()+1, c.computeOverdueDelay()
+	round, delay := c.getNewestRound()+1, c.computeOverdueDelay()
 	mayBeOverdue := c.genesis.RoundAt(c.now().Add(-delay).UnixMilli()+c.genesis.MaxClockSkewMs) >= round
 	if followTime >= delay && (c.isOverdue(round) || mayBeOverdue && followTime < c.genesis.Period()+2*delay) {
 		c.startPolls(nil)
@@ -68,7 +92,7 @@ func (c *Client) pollIfOverdue() {
 }
 
 // findNewerRound takes the fresh answer of source, and waits up to HedgeDelay for a newer round of another endpoint.
-func (c *Client) findNewerRound(ctx context.Context, source *endpoint, answer *Snapshot) *Snapshot {
+func (c *Client) findNewerRound(ctx context.Context, source *apiclient.Client, answer *Snapshot) *Snapshot {
 	c.startPolls(source)
 	return selectNewer(answer, c.waitForPolls(ctx))
 }
@@ -79,7 +103,7 @@ func (c *Client) waitForPolls(ctx context.Context) *Snapshot {
 	polls := slices.Collect(maps.Values(c.polls.lastPolls))
 	c.polls.mutex.Unlock()
 	for _, poll := range polls {
-		waitForTask(ctx, poll.done, time.Until(poll.deadline))
+		failover.WaitForTask(ctx, poll.done, time.Until(poll.deadline))
 	}
 
 	c.polls.mutex.Lock()
@@ -88,21 +112,21 @@ func (c *Client) waitForPolls(ctx context.Context) *Snapshot {
 }
 
 // startPolls asks each endpoint but excluded for its latest round, unless it has a poll that runs or has just ended.
-func (c *Client) startPolls(excluded *endpoint) {
+func (c *Client) startPolls(excluded *apiclient.Client) {
 	c.polls.mutex.Lock()
 	defer c.polls.mutex.Unlock()
-	for _, e := range c.pool.endpoints {
+	for _, e := range c.pool.Endpoints {
 		if now := time.Now(); e != excluded && !now.Before(c.polls.nextTimes[e]) {
 			done := make(chan struct{})
-			c.polls.nextTimes[e] = now.Add(e.timeout + c.computeOverdueDelay())
+			c.polls.nextTimes[e] = now.Add(c.options.RequestTimeout + c.computeOverdueDelay())
 			c.polls.lastPolls[e] = poll{done, now.Add(c.options.HedgeDelay)}
-			c.tasks.start(func(ctx context.Context) { c.pollLatestRound(ctx, e, done) })
+			c.tasks.Start(func(ctx context.Context) { c.pollLatestRound(ctx, e, done) })
 		}
 	}
 }
 
-func (c *Client) pollLatestRound(ctx context.Context, e *endpoint, done chan<- struct{}) {
-	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+func (c *Client) pollLatestRound(ctx context.Context, e *apiclient.Client, done chan<- struct{}) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
 	defer cancel()
 	// Reads and subscriptions report the failures of endpoints.
 	snapshot, _, err := c.fetchLatestRound(ctx, e)

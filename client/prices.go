@@ -1,37 +1,77 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
-// GetPrice returns the price of pair in the newest round, never one older than the client had seen
+// GetPrice returns the firm price of pair in the newest round, never one older than the client had seen
 // before the call. It fails with a *StaleError, or else a *NoPriceError, ErrDelisted or ErrNotListed.
 func (c *Client) GetPrice(ctx context.Context, pair string) (*Price, error) {
+	snapshot, err := c.readLatestRoundForPair(ctx, pair)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.GetPrice(pair)
+}
+
+// GetPriceWithin is Snapshot.GetPriceWithin for the newest round.
+func (c *Client) GetPriceWithin(ctx context.Context, pair string, toleranceBps int, maxEvidenceAge time.Duration) (*Price, error) {
+	snapshot, err := c.readLatestRoundForPair(ctx, pair)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.GetPriceWithin(pair, toleranceBps, maxEvidenceAge)
+}
+
+// GetResult is Snapshot.GetResult for the newest round.
+func (c *Client) GetResult(ctx context.Context, pair string) (*Result, error) {
+	snapshot, err := c.readLatestRoundForPair(ctx, pair)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.GetResult(pair)
+}
+
+// readLatestRoundForPair returns the latest round, which then tells whether pair is delisted.
+func (c *Client) readLatestRoundForPair(ctx context.Context, pair string) (*Snapshot, error) {
 	pair, err := chain.NormalizePair(pair)
 	if err != nil {
 		return nil, err
 	}
 	snapshot, err := c.readLatestRound(ctx)
-	if err != nil {
-		return nil, err
+	if err == nil && snapshot.Committee.FindPairID(pair) < 0 {
+		c.waitForFormat1Listing(ctx, pair)
 	}
-	c.findDelisting(ctx, snapshot.Committee, snapshot.Header.Round, pair)
-	return snapshot.GetPrice(pair)
+	return snapshot, err
 }
 
 // GetPriceAt returns the price of pair in a past round, whatever its age. It fails with a
-// *NoPriceError, a *SkippedError, ErrNotPublished, ErrDelisted or ErrNotListed.
+// *NoPriceError, a *SkippedError, an *UnknownError, ErrNotPublished, ErrDelisted or ErrNotListed.
 func (c *Client) GetPriceAt(ctx context.Context, pair string, round uint64) (*Price, error) {
 	pair, err := chain.NormalizePair(pair)
-	if err != nil {
+	if err := cmp.Or(err, checkRoundNumber("round", round), c.trust.CheckRoot(), c.checkTruncation()); err != nil {
 		return nil, err
 	}
-	snapshot, err := c.GetRound(ctx, round)
-	if err != nil {
-		return nil, err
+	if snapshot := c.getCachedRound(round); snapshot != nil && snapshot.Committee.FindPair(pair) >= 0 {
+		return snapshot.GetHistoricalPrice(pair)
 	}
-	c.findDelisting(ctx, snapshot.Committee, snapshot.Header.Round, pair)
-	return snapshot.GetHistoricalPrice(pair)
+	key := pairRound{pair, round}
+	result, isCached := c.getCachedResult(key)
+	if !isCached {
+		result, err = c.pairReads.ShareOrRepeatFetch(ctx, key, isFinalAnswer, func(ctx context.Context) (pairResult, error) {
+			return readHistory(ctx, c, failover.SmallRead, round, c.newPairRoundAttempt(key))
+		})
+	}
+	if err != nil {
+		return nil, unwrapUnknown(err)
+	}
+	if result.header.Round != round {
+		return nil, newGapError(round, result.header)
+	}
+	return c.getPairPrice(ctx, pair, result)
 }

@@ -62,7 +62,8 @@ func (s *Snapshot) computeRate(spelling string) (*Rate, error) {
 	case rate != nil:
 		return &Rate{*rate, s.Header.Round, s.TimestampMs()}, nil
 	case unpricedPair != "":
-		return nil, &NoPriceError{unpricedPair, s.Header.Round, s.TimestampMs()}
+		_, err := s.GetHistoricalPrice(unpricedPair)
+		return nil, err
 	}
 	return nil, fmt.Errorf(
 		"pair %s is %w in round %d, and no one or two listed pairs connect its assets",

@@ -1,110 +1,81 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
 // rootRefreshInterval spaces the attempts of history reads to advance a stale checkpoint.
 const rootRefreshInterval = time.Minute
 
-// refreshTask is the last refresh in the background.
-type refreshTask struct {
-	mutex sync.Mutex
-	start time.Time
-	// done is nil unless the refresh is running.
+// refreshState describes the last read of the latest round on behalf of history.
+type refreshState struct {
+	mutex     sync.Mutex
+	startedAt time.Time
+	// done is nil unless that read is running.
 	done <-chan struct{}
 }
 
-// prepareHistoryRead advances a stale root of trust to the latest round. Otherwise a client that
-// reads only history would keep an old checkpoint, which then expires.
-func (c *Client) prepareHistoryRead(ctx context.Context) error {
-	if err := c.trust.checkRoot(nil); err != nil {
-		return err
+// readHistory is tryEndpoints for past rounds up to lastRound.
+func readHistory[T any](
+	ctx context.Context, c *Client, kind failover.ReadKind, lastRound uint64, attempt failover.AttemptFunc[T],
+) (zero T, _ error) {
+	if err := cmp.Or(c.trust.CheckRoot(), c.checkTruncation()); err != nil {
+		return zero, err
 	}
-	if c.isRootRefreshDue(c.refreshedAt.Load()) {
-		if err := c.refreshRoot(ctx); ctx.Err() != nil {
-			// Otherwise callers with short deadlines would never complete a refresh.
-			c.startBackgroundRefresh()
-			return err
-		}
-	} else if c.isRefreshIncomplete.Load() && c.isStale(&c.trust.current.Load().Header) {
-		// A slow endpoint may have recovered. One that still hangs must not cost each read a timeout.
-		done, start := c.startBackgroundRefresh()
-		waitForTask(ctx, done, c.options.HedgeDelay-time.Since(start))
+	c.prepareRoot(ctx, lastRound)
+	value, err := tryEndpoints(ctx, c, kind, attempt)
+	if errors.Is(err, trust.ErrRetired) && c.trust.IsStale(c.trust.GetCheckpoint()) {
+		_, _ = c.readLatestRound(ctx) // Only a later committee can prove the answer.
+		value, err = tryEndpoints(ctx, c, kind, attempt)
 	}
-	// The read of history may succeed where the refresh fails.
-	return c.trust.getFork()
+	if err := cmp.Or(c.checkTruncation(), err); err != nil {
+		return zero, err
+	}
+	return value, nil
 }
 
-// refreshRoot reads the latest round. An endpoint without an answer may know of a handover, so the next refresh
-// stays due if all are unavailable and none is merely behind, or if one has failed within HedgeDelay.
-func (c *Client) refreshRoot(ctx context.Context) error {
-	now, start := c.now(), time.Now()
-	_, err := c.readLatestRound(ctx)
-	if ctx.Err() != nil {
-		return err
-	}
-	lacksAnswer := func(e *endpoint) bool {
-		answer := e.latest.Load()
-		return answer == nil || answer.receivedAt.Before(start)
-	}
-	isIncomplete := !c.options.TrustExpiredCheckpoint && c.isStale(&c.trust.current.Load().Header) &&
-		slices.ContainsFunc(c.pool.endpoints, lacksAnswer)
-	c.isRefreshIncomplete.Store(isIncomplete)
-	isUnanswered := errors.Is(err, ErrUnavailable) && getErrorCode(err) != schema.CodeBehind && !isBehindError(err)
-	if isUnanswered || isIncomplete && time.Since(start) < c.options.HedgeDelay {
-		c.refreshedAt.Store(nil)
-	} else {
-		c.refreshedAt.Store(&now)
-	}
-	return err
-}
-
-// prepareAncestryCheck calls prepareHistoryRead if round is stale, because its committee may have retired since the checkpoint.
-func (c *Client) prepareAncestryCheck(ctx context.Context, round uint64) error {
-	if c.options.TrustExpiredCheckpoint || !c.genesis.IsStale(c.genesis.SampleTimeMs(min(round, chain.MaxRound)), c.now().UnixMilli()) {
-		return nil
-	}
-	return c.prepareHistoryRead(ctx)
-}
-
-func (c *Client) isRootRefreshDue(refreshedAt *time.Time) bool {
-	isRecent := refreshedAt != nil && c.now().Sub(*refreshedAt) < min(rootRefreshInterval, c.trust.maxAge/4)
-	return !isRecent && c.isStale(&c.trust.current.Load().Header)
-}
-
-// startRootRefresh advances an aging root of trust in the background, because replayed or cached rounds do not.
-func (c *Client) startRootRefresh() {
-	rootAge := c.now().Sub(time.UnixMilli(c.genesis.SampleTimeMs(c.trust.current.Load().Header.Round)))
-	if c.options.TrustExpiredCheckpoint || rootAge < c.trust.maxAge/4 {
+// prepareRoot advances a stale checkpoint that cannot prove the rounds up to lastRound. Each read would otherwise need a cross-check.
+func (c *Client) prepareRoot(ctx context.Context, lastRound uint64) {
+	c.refreshAgingRoot()
+	root := c.trust.GetCheckpoint()
+	if !c.trust.IsStale(root) || lastRound <= root.Header.Round && root.Header.FormatVersion != chain.Format1 {
 		return
 	}
-	last := c.backgroundRefreshAt.Load()
-	if c.isRootRefreshDue(c.refreshedAt.Load()) && c.isRootRefreshDue(last) && c.backgroundRefreshAt.CompareAndSwap(last, new(c.now())) {
-		c.startBackgroundRefresh()
+	if done := c.startRootRefresh(); done != nil {
+		failover.WaitForTask(ctx, done, c.options.RequestTimeout)
 	}
 }
 
-// startBackgroundRefresh starts a refresh unless one is running, and describes the running one.
-func (c *Client) startBackgroundRefresh() (done <-chan struct{}, start time.Time) {
-	task := &c.refreshTask
-	task.mutex.Lock()
-	defer task.mutex.Unlock()
-	if task.done == nil {
-		task.start = time.Now()
-		task.done = c.tasks.start(func(ctx context.Context) {
-			_ = c.refreshRoot(ctx)
-			task.mutex.Lock()
-			defer task.mutex.Unlock()
-			task.done = nil
+// refreshAgingRoot keeps the checkpoint of a client that reads only old rounds from expiring.
+func (c *Client) refreshAgingRoot() {
+	rootAge := convertMs(c.now().UnixMilli() - c.genesis.SampleTimeMs(c.getNewestRound()))
+	if !c.options.TrustExpiredCheckpoint && rootAge >= c.options.MaxCheckpointAge/4 {
+		c.startRootRefresh()
+	}
+}
+
+// startRootRefresh reads the latest round in the background, so that callers with short deadlines complete it too.
+// It returns the channel of the running read, or nil if a recent one has ended.
+func (c *Client) startRootRefresh() (done <-chan struct{}) {
+	state := &c.refresh
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if state.done == nil && c.now().Sub(state.startedAt) >= min(rootRefreshInterval, c.options.MaxCheckpointAge/4) {
+		state.startedAt = c.now()
+		state.done = c.tasks.Start(func(ctx context.Context) {
+			_, _ = c.readLatestRound(ctx) // The read of history may succeed where this one fails.
+			state.mutex.Lock()
+			defer state.mutex.Unlock()
+			state.done = nil
 		})
 	}
-	return task.done, task.start
+	return state.done
 }

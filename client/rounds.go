@@ -2,204 +2,112 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
 // MaxRangeRounds is the most rounds that GetRounds and GetPriceHistory return.
 const MaxRangeRounds = 1000
 
-const latestRoundKey = 0
-
-// GetLatestRound returns the newest round, never one older than the client had seen before the
-// call. If no endpoint has a fresh round, a *StaleError carries the newest one.
-func (c *Client) GetLatestRound(ctx context.Context) (*Snapshot, error) {
-	snapshot, err := c.readLatestRound(ctx)
-	if err == nil {
-		c.waitForDelistings(ctx)
-		err = snapshot.CheckAge()
-	}
-	if err != nil {
-		return nil, err
-	}
-	return snapshot, nil
-}
-
-// readLatestRound returns the latest round, whatever its age. All concurrent callers share one
-// request, so the load on the endpoints does not depend on the rate of reads.
-func (c *Client) readLatestRound(ctx context.Context) (*Snapshot, error) {
-	// A halt may have ended between the start of a running request and this call.
-	isFinal := func(snapshot *Snapshot, err error) bool { return err != nil || !c.isStale(&snapshot.Header) }
-	for minRound := c.trust.newestRound.Load(); ; {
-		snapshot, err := c.roundReads.shareOrRepeat(ctx, latestRoundKey, isFinal, c.findLatestRound)
-		// A request that began before this call may have asked for less.
-		if err != nil || snapshot.Header.Round >= minRound {
-			return snapshot, err
-		}
-	}
-}
-
-// findLatestRound returns the first fresh answer, or else the newest stale one.
-func (c *Client) findLatestRound(ctx context.Context) (*Snapshot, error) {
-	if err := c.trust.checkRoot(nil); err != nil {
-		return nil, err
-	}
-	var newest *Snapshot
-	var newestMutex sync.Mutex
-	source, err := tryEndpoints(ctx, c, latestRead, func(ctx context.Context, e *endpoint) (*endpoint, error) {
-		snapshot, isFresh, err := c.fetchLatestRound(ctx, e)
-		if err != nil {
-			return nil, err
-		}
-		newestMutex.Lock()
-		defer newestMutex.Unlock()
-		newest = selectNewer(newest, snapshot)
-		// A node also flags a current round as stale for a while after its start.
-		if c.isStale(&snapshot.Header) || !isFresh && c.isOverdue(snapshot.Header.Round+1) {
-			return nil, newStaleAnswerError(snapshot)
-		}
-		return e, nil
-	})
-	if err == nil {
-		newest = c.compareWithOtherEndpoints(ctx, source, newest)
-	}
-	if fork := c.trust.getFork(); fork != nil {
-		return nil, fork
-	}
-	if newest == nil {
-		return nil, err
-	}
-	c.views.storeSnapshot(newest)
-	return newest, nil
-}
-
-// compareWithOtherEndpoints looks for a newer round than answer, if source has flagged it or its successor is overdue.
-func (c *Client) compareWithOtherEndpoints(ctx context.Context, source *endpoint, answer *Snapshot) *Snapshot {
-	isFlagged := source.latest.Load().isFlaggedStale
-	if !isFlagged && !c.isOverdue(answer.Header.Round+1) {
-		return answer
-	}
-	newest := c.findNewerRound(ctx, source, answer)
-	if isFlagged && newest != answer {
-		_ = c.reportFailure(source, newStaleAnswerError(answer))
-	}
-	return newest
-}
-
-func newStaleAnswerError(answer *Snapshot) error {
-	return fmt.Errorf("round %d is %w", answer.Header.Round, ErrStale)
-}
-
-func (c *Client) fetchLatestRound(ctx context.Context, e *endpoint) (snapshot *Snapshot, isFresh bool, err error) {
-	minRound := c.trust.newestRound.Load()
-	answer, err := e.getLatestRound(ctx, minRound)
-	if err != nil {
-		return nil, false, c.findHiddenFork(ctx, e, err)
-	}
-	if err := c.checkMinRound(ctx, e, answer.round, minRound); err != nil {
-		return nil, false, err
-	}
-	snapshot, err = c.verifyRound(ctx, e, answer.round)
-	if err != nil {
-		return nil, false, err
-	}
-	e.latest.Store(answer)
-	return snapshot, !answer.isFlaggedStale && !c.isStale(&snapshot.Header), nil
-}
-
-// probeEndpoint reports whether e is fit to be asked first again.
-func (c *Client) probeEndpoint(ctx context.Context, e *endpoint) bool {
-	ctx, cancel := context.WithTimeout(ctx, e.timeout)
-	defer cancel()
-	start := time.Now()
-	_, isFresh, _ := c.fetchLatestRound(ctx, e)
-	return isFresh && time.Since(start) < c.options.HedgeDelay
-}
-
-// checkMinRound rejects an unverified latest round below minRound, with the *ForkError if it proves one.
-func (c *Client) checkMinRound(ctx context.Context, e *endpoint, round *chain.Round, minRound uint64) error {
-	if round.Header.Round >= minRound {
-		return nil
-	}
-	if fork := c.findFork(ctx, e, new(chain.NewCertifiedHeader(round))); fork != nil {
-		return fork
-	}
-	return newUnverifiableError("round %d is a replay, expected at least round %d", round.Header.Round, minRound)
-}
-
-// GetRound returns a past round, whatever its age. It fails with a *SkippedError or ErrNotPublished.
+// GetRound returns a past round, whatever its age. It fails with a *SkippedError, an *UnknownError or ErrNotPublished.
 func (c *Client) GetRound(ctx context.Context, round uint64) (*Snapshot, error) {
-	if err := checkRoundNumber("round", round); err != nil {
+	if err := cmp.Or(checkRoundNumber("round", round), c.trust.CheckRoot(), c.checkTruncation()); err != nil {
 		return nil, err
 	}
-	if snapshot, ok := c.snapshots.Get(round); ok && c.trust.getFork() == nil {
-		c.startRootRefresh()
-		// The round may have been verified before the client knew of its committee's retirement.
-		if !c.trust.ancestors.Load().hasFinalLink(snapshot.hash) || c.trust.checkRoot(nil) != nil {
-			if err := c.prepareAncestryCheck(ctx, round); err != nil {
+	if snapshot := c.getCachedRound(round); snapshot != nil {
+		return snapshot, nil
+	}
+	snapshot, err := c.roundReads.ShareOrRepeatFetch(ctx, round, isFinalAnswer, func(ctx context.Context) (*Snapshot, error) {
+		return readHistory(ctx, c, failover.SmallRead, round, func(ctx context.Context, e *apiclient.Client) (*Snapshot, error) {
+			snapshots, _, err := c.fetchRange(ctx, e, round, 1)
+			if err != nil {
 				return nil, err
 			}
-		}
-		if !c.needsAncestry(&snapshot.Header) || c.trust.ancestors.Load().hashes.Contains(snapshot.hash) {
-			c.waitForDelistings(ctx)
-			return snapshot, nil
-		}
-	}
-	isFinal := func(_ *Snapshot, err error) bool {
-		return !errors.Is(err, ErrNotPublished) && !errors.Is(err, ErrUnavailable)
-	}
-	return c.roundReads.shareOrRepeat(ctx, round, isFinal, func(ctx context.Context) (*Snapshot, error) {
-		snapshots, err := c.GetRounds(ctx, round, 1)
-		if err != nil {
-			return nil, err
-		}
-		if next := snapshots[0].Header.Round; next != round {
-			return nil, &SkippedError{round, next}
-		}
-		return snapshots[0], nil
+			if !snapshots[0].round.IsCertified() && snapshots[0].Header.Round == round {
+				return nil, &UnknownError{Round: round} // Another endpoint may have its certificate.
+			}
+			return snapshots[0], nil
+		})
 	})
+	if err == nil && snapshot.Header.Round != round {
+		return nil, newGapError(round, &snapshot.Header)
+	}
+	return snapshot, unwrapUnknown(err)
+}
+
+// getCachedRound returns nil unless round is in memory, and still proven to be in the chain.
+func (c *Client) getCachedRound(round uint64) *Snapshot {
+	snapshot, isCached := c.snapshots.Get(round)
+	if !isCached || !c.trust.IsVerified(snapshot.hash) {
+		return nil
+	}
+	c.refreshAgingRoot()
+	return snapshot
+}
+
+// isFinalAnswer reports whether the result of a read of history also holds for a caller that came later.
+func isFinalAnswer[T any](_ T, err error) bool {
+	return !errors.Is(err, ErrNotPublished) && !errors.Is(err, ErrUnavailable)
 }
 
 // GetRounds returns 1 to limit consecutive published rounds from round from on, or ErrNotPublished.
-// An endpoint may return fewer than it has.
+// An endpoint may return fewer than it has. The list omits the base of a restart that has no certificate of its own.
 func (c *Client) GetRounds(ctx context.Context, from uint64, limit int) ([]*Snapshot, error) {
 	if err := checkRange(from, limit); err != nil {
 		return nil, err
 	}
 	getHeader := func(snapshot *Snapshot) *chain.Header { return &snapshot.Header }
-	page, err := readPage(ctx, c, limit, getHeader, func(ctx context.Context, e *endpoint) ([]*Snapshot, bool, error) {
-		rounds, err := e.getRounds(ctx, formatRangePath(from, limit), limit)
-		if err != nil {
-			return nil, false, fmt.Errorf("round %d: %w", from, err)
-		}
-		snapshots, err := c.verifyPastRange(ctx, e, from, rounds)
-		return snapshots, len(rounds) == limit || reachesPageBytes(rounds), err
+	page, err := readPage(ctx, c, from, limit, getHeader, func(ctx context.Context, e *apiclient.Client) ([]*Snapshot, bool, error) {
+		return c.fetchRange(ctx, e, from, limit)
 	})
-	if err == nil {
-		c.waitForDelistings(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return page, err
+	nextRound := page[len(page)-1].Header.Round + 1
+	if page = c.deleteUndeliverable(page); len(page) == 0 {
+		return c.GetRounds(ctx, nextRound, limit)
+	}
+	return page, nil
+}
+
+// fetchRange returns 1 to limit verified rounds from round from on. isFull is false if e had room for more.
+func (c *Client) fetchRange(ctx context.Context, e *apiclient.Client, from uint64, limit int) (_ []*Snapshot, isFull bool, _ error) {
+	rounds, err := e.GetRange(ctx, from, limit)
+	if err != nil {
+		return nil, false, fmt.Errorf("round %d: %w", from, err)
+	}
+	if err := trust.CheckFirstRound(&rounds[0].Header, from); err != nil {
+		return nil, false, err
+	}
+	snapshots, err := c.newSource(e).verifyRounds(ctx, rounds, nil)
+	return snapshots, len(rounds) == limit || apiclient.ReachesPageBytes(rounds), err
 }
 
 // readPage also asks the next endpoint after a page that is not full and ends below a verified round, and then returns
 // the longest one. An endpoint could otherwise make a caller spend a timeout on each round.
 func readPage[T any](
-	ctx context.Context, c *Client, limit int, getHeader func(T) *chain.Header,
-	fetchPage func(context.Context, *endpoint) (page []T, isFull bool, err error),
+	ctx context.Context, c *Client, from uint64, limit int, getHeader func(T) *chain.Header,
+	fetchPage func(context.Context, *apiclient.Client) (page []T, isFull bool, err error),
 ) ([]T, error) {
-	var longest []T // Only a bulkRead writes it, whose attempts never overlap.
-	page, err := readHistory(ctx, c, selectReadKind(limit), func(ctx context.Context, e *endpoint) ([]T, error) {
-		newestRound := c.trust.newestRound.Load()
+	var longest []T // Only a bulk read writes it, whose attempts never overlap.
+	kind := failover.BulkRead
+	if limit == 1 {
+		kind = failover.SmallRead
+	}
+	page, err := readHistory(ctx, c, kind, from+uint64(limit)-1, func(ctx context.Context, e *apiclient.Client) ([]T, error) {
+		newestRound := c.getNewestRound()
 		page, isFull, err := fetchPage(ctx, e)
-		if err != nil || isFull || len(c.pool.endpoints) == 1 || getHeader(page[len(page)-1]).Round >= newestRound {
+		if err != nil || isFull || len(c.pool.Endpoints) == 1 || getHeader(page[len(page)-1]).Round >= newestRound {
 			return page, err
 		}
 		if len(page) > len(longest) {
@@ -207,24 +115,17 @@ func readPage[T any](
 		}
 		return nil, fmt.Errorf("the successor of round %d is %w", getHeader(page[len(page)-1]).Round, ErrNotPublished)
 	})
-	if err != nil && longest != nil && ctx.Err() == nil && c.trust.checkRoot(nil) == nil {
+	if err != nil && longest != nil && ctx.Err() == nil && cmp.Or(c.trust.CheckRoot(), c.checkTruncation()) == nil {
 		return longest, nil
 	}
 	return page, err
 }
 
-func readHistory[T any](ctx context.Context, c *Client, kind readKind, attempt attemptFunc[T]) (value T, err error) {
-	if err := c.prepareHistoryRead(ctx); err != nil {
-		return value, err
+func checkRoundNumber(name string, round uint64) error {
+	if round == 0 || round > chain.MaxRound {
+		return fmt.Errorf("%s is %d, expected 1 to %d", name, round, uint64(chain.MaxRound))
 	}
-	return tryEndpoints(markHistoryRead(ctx), c, kind, attempt)
-}
-
-func selectReadKind(roundCount int) readKind {
-	if roundCount == 1 {
-		return smallRead
-	}
-	return bulkRead
+	return nil
 }
 
 func checkRange(from uint64, limit int) error {
@@ -234,33 +135,40 @@ func checkRange(from uint64, limit int) error {
 	return checkRoundNumber("round", from)
 }
 
-func formatRangePath(from uint64, limit int) string {
-	return fmt.Sprintf("/v1/rounds?format=binary&from=%d&limit=%d", from, limit)
-}
-
 // VerifyRoundJSON verifies a whole round in the API's JSON form that arrived by other means,
 // whatever its age. It contacts the endpoints only to refresh a stale checkpoint, for the committees,
-// and for the headers that link it to the checkpoint.
+// and for the proof that links it to the checkpoint.
 func (c *Client) VerifyRoundJSON(ctx context.Context, data []byte) (*Snapshot, error) {
 	var decoded schema.Round
-	if err := schema.Decode(bytes.NewReader(data), &decoded, chain.MaxPairs); err != nil {
-		return nil, markUnverifiable(err)
+	if err := schema.Decode(bytes.NewReader(data), &decoded, chain.MaxPairs+schema.MaxPairRoundElements+chain.MaxFrontierLength); err != nil {
+		return nil, trust.MarkUnverifiable(err)
 	}
 	// Another reader of data could take the other value of a key that is repeated, in any case or with escapes.
 	if err := json.Unmarshal(data, new(schema.Round), json.MatchCaseInsensitiveNames(true)); err != nil {
-		return nil, newUnverifiableError("%.300s", err)
+		return nil, trust.NewUnverifiableError("%.300s", err)
 	}
-	if err := c.prepareAncestryCheck(ctx, decoded.Round); err != nil {
-		return nil, err
+	if decoded.Certificate.Kind == chain.Restart {
+		return nil, trust.MarkUnverifiable(chain.ErrUncertified)
 	}
-	return tryEndpoints(markHistoryRead(ctx), c, smallRead, func(ctx context.Context, e *endpoint) (*Snapshot, error) {
-		return c.verifyDecodedRound(ctx, e, &decoded)
+	return readHistory(ctx, c, failover.SmallRead, decoded.Round, func(ctx context.Context, e *apiclient.Client) (*Snapshot, error) {
+		round, _, err := c.decodeRound(ctx, c.newSource(e), &decoded)
+		if err != nil {
+			return nil, err
+		}
+		snapshots, err := c.newSource(e).verifyRounds(ctx, []*chain.Round{round}, decoded.History)
+		if err != nil {
+			return nil, err
+		}
+		return snapshots[0], nil
 	})
 }
 
 // GetCommittee returns the document with the given hash.
 func (c *Client) GetCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error) {
-	return tryEndpoints(ctx, c, smallRead, func(ctx context.Context, e *endpoint) (*chain.Committee, error) {
-		return c.loadCommittee(ctx, e, hash)
+	if committee := c.trust.GetLoadedCommittee(hash); committee != nil {
+		return committee, nil
+	}
+	return tryEndpoints(ctx, c, failover.SmallRead, func(ctx context.Context, e *apiclient.Client) (*chain.Committee, error) {
+		return c.trust.LoadCommittee(ctx, c.newSource(e), hash)
 	})
 }

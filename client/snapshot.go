@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"fmt"
 	"iter"
 
 	"github.com/pico-markets/oracle/chain"
@@ -14,9 +13,9 @@ type Snapshot struct {
 	Certificate chain.Certificate
 	Committee   *chain.Committee
 
-	round    *chain.Round
-	hash     chain.Hash
-	verifier *verifier
+	round  *chain.Round
+	hash   chain.Hash
+	client *Client
 	// rates holds computed rates by the spelling of their pair, because the exact arithmetic takes 18 µs.
 	rates spellingCache[*Rate]
 }
@@ -32,26 +31,28 @@ type Price struct {
 	Low           chain.Decimal `json:"low"`
 	High          chain.Decimal `json:"high"`
 	CountedWeight uint64        `json:"counted_weight"`
-	TotalWeight   uint64        `json:"total_weight"`
+	// TotalWeight is 0 in a past price of a committee that the client has not loaded. The prices of a Snapshot always have it.
+	TotalWeight uint64 `json:"total_weight,omitzero"`
+	Bounds
 }
 
-func (v *verifier) newSnapshot(round *chain.Round, hash chain.Hash, committee *chain.Committee) *Snapshot {
-	return &Snapshot{Header: round.Header, Certificate: round.Certificate, Committee: committee, round: round, hash: hash, verifier: v}
+func (c *Client) newSnapshot(round *chain.Round, hash chain.Hash, committee *chain.Committee) *Snapshot {
+	return &Snapshot{Header: round.Header, Certificate: round.Certificate, Committee: committee, round: round, hash: hash, client: c}
 }
 
 // WireRound returns the round as nodes store and send it. Its results hold wire codes, not numbers.
 func (s *Snapshot) WireRound() *chain.Round { return s.round }
 
 // TimestampMs returns the timestamp of the round's prices.
-func (s *Snapshot) TimestampMs() int64 { return s.verifier.genesis.QuoteTimeMs(&s.Header) }
+func (s *Snapshot) TimestampMs() int64 { return s.client.genesis.QuoteTimeMs(&s.Header) }
 
 // CheckAge returns a *StaleError if the snapshot is stale by now, and a *ForkError if the client has
 // seen a fork since.
 func (s *Snapshot) CheckAge() error {
-	if fork := s.verifier.trust.getFork(); fork != nil {
+	if fork := s.client.trust.GetFork(); fork != nil {
 		return fork
 	}
-	if stale := s.verifier.checkAge(s.Header.Round, s.TimestampMs()); stale != nil {
+	if stale := s.client.checkAge(s.Header.Round, s.TimestampMs()); stale != nil {
 		stale.Snapshot = s
 		return stale
 	}
@@ -62,13 +63,17 @@ func (s *Snapshot) CheckAge() error {
 func (s *Snapshot) GetPrice(pair string) (*Price, error) { return s.readFreshPrice(pair, new(Price)) }
 
 // GetHistoricalPrice returns the price of pair in this round, whatever its age. It fails with a
-// *NoPriceError, ErrNotListed, or ErrDelisted if the client has seen the pair in an earlier committee.
+// *NoPriceError, ErrNotListed or ErrDelisted.
 func (s *Snapshot) GetHistoricalPrice(pair string) (*Price, error) {
 	return s.readPrice(pair, new(Price))
 }
 
 func (s *Snapshot) readFreshPrice(pair string, price *Price) (*Price, error) {
-	_, readErr := s.readPrice(pair, price)
+	return s.checkFreshPrice(s.readPrice(pair, price))
+}
+
+// checkFreshPrice is checkFreshRead, and puts a stale price inside the error.
+func (s *Snapshot) checkFreshPrice(price *Price, readErr error) (*Price, error) {
 	err := s.checkFreshRead(readErr)
 	if err == nil {
 		return price, nil
@@ -94,20 +99,19 @@ func (s *Snapshot) checkFreshRead(readErr error) error {
 // readPrice fills and returns price. The exported methods allocate it and are small enough to be
 // inlined, so it stays on their caller's stack, which saves a third of the time of a read.
 func (s *Snapshot) readPrice(pair string, price *Price) (*Price, error) {
-	index := s.Committee.FindPair(pair)
-	if index < 0 {
-		var err error
-		index, err = s.findRespelledPair(pair)
-		if err != nil {
-			return nil, err
-		}
+	index, err := s.findPair(pair)
+	if err != nil {
+		return nil, err
 	}
-	return s.verifier.fillPrice(price, &s.Header, s.Committee, index, s.round.Results[index])
+	return s.client.fillPrice(price, &s.Header, s.Committee.Pairs[index], s.round.Results[index], s.Committee.TotalWeight())
 }
 
-// findRespelledPair caches the spellings of listed pairs, because normalizing one takes longer than the rest of a read.
-func (s *Snapshot) findRespelledPair(spelling string) (int, error) {
-	if pair, ok := s.verifier.spellings.get(spelling); ok {
+// findPair caches the spellings of listed pairs, because normalizing one takes longer than the rest of a read.
+func (s *Snapshot) findPair(spelling string) (int, error) {
+	if index := s.Committee.FindPair(spelling); index >= 0 {
+		return index, nil
+	}
+	if pair, ok := s.client.spellings.get(spelling); ok {
 		if index := s.Committee.FindPair(pair); index >= 0 {
 			return index, nil
 		}
@@ -118,9 +122,9 @@ func (s *Snapshot) findRespelledPair(spelling string) (int, error) {
 	}
 	index := s.Committee.FindPair(pair)
 	if index < 0 {
-		return 0, s.verifier.newNotListedError(pair, s.Header.Round)
+		return 0, s.client.newNotListedError(pair, s.Header.Round, s.Committee)
 	}
-	s.verifier.spellings.add(spelling, pair)
+	s.client.spellings.add(spelling, pair)
 	return index, nil
 }
 
@@ -135,30 +139,15 @@ func (s *Snapshot) HistoricalPrices() iter.Seq[*Price] {
 	}
 }
 
-func (v *verifier) fillPrice(
-	price *Price,
-	header *chain.Header,
-	committee *chain.Committee,
-	index int,
-	result chain.Result,
-) (*Price, error) {
-	pair := committee.Pairs[index]
-	timestampMs := v.genesis.QuoteTimeMs(header)
+func (c *Client) fillPrice(price *Price, header *chain.Header, pair string, result chain.Result, totalWeight uint64) (*Price, error) {
+	timestampMs := c.genesis.QuoteTimeMs(header)
 	if !result.IsPriced() {
-		return nil, &NoPriceError{pair, header.Round, timestampMs}
+		return nil, &NoPriceError{pair, header.Round, timestampMs, newBounds(result), result.Reason, result.LastPricedRound}
 	}
 	*price = Price{
 		Pair: pair, Round: header.Round, TimestampMs: timestampMs,
 		Value: result.Price.Value(), Low: result.Low.Value(), High: result.High.Value(),
-		CountedWeight: result.CountedWeight, TotalWeight: committee.TotalWeight(),
+		CountedWeight: result.CountedWeight, TotalWeight: totalWeight, Bounds: newBounds(result),
 	}
 	return price, nil
-}
-
-func (v *verifier) newNotListedError(pair string, round uint64) error {
-	cause := ErrNotListed
-	if v.wasListedBefore(pair, round) {
-		cause = ErrDelisted
-	}
-	return fmt.Errorf("pair %s is %w in round %d", pair, cause, round)
 }

@@ -9,6 +9,9 @@ import (
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
 // Uncertified reports of one endpoint.
@@ -23,13 +26,13 @@ type (
 
 // GetStatus returns the uncertified status of the first endpoint that answers for this network.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return tryEndpoints(ctx, c, smallRead, c.fetchStatus)
+	return tryEndpoints(ctx, c, failover.SmallRead, c.fetchStatus)
 }
 
-func (c *Client) fetchStatus(ctx context.Context, e *endpoint) (*Status, error) {
-	status, err := getJSON[Status](ctx, e, "/v1/status", schema.MaxReportElements)
+func (c *Client) fetchStatus(ctx context.Context, e *apiclient.Client) (*Status, error) {
+	status, err := e.GetStatus(ctx)
 	if err == nil && status.NetworkID != c.networkID {
-		return nil, newUnverifiableError("endpoint has network_id %s, the genesis file has %s", status.NetworkID, c.networkID)
+		return nil, trust.NewUnverifiableError("endpoint has network_id %s, the genesis file has %s", status.NetworkID, c.networkID)
 	}
 	return status, err
 }
@@ -46,25 +49,25 @@ func (c *Client) GetMemberStats(ctx context.Context, from, to uint64) (*StatsRep
 			query.Set(name, strconv.FormatUint(round, 10))
 		}
 	}
-	return tryEndpoints(ctx, c, bulkRead, func(ctx context.Context, e *endpoint) (*StatsReport, error) {
+	return tryEndpoints(ctx, c, failover.BulkRead, func(ctx context.Context, e *apiclient.Client) (*StatsReport, error) {
 		if _, err := c.fetchStatus(ctx, e); err != nil {
 			return nil, err
 		}
-		return getJSON[StatsReport](ctx, e, "/v1/members/stats?"+query.Encode(), schema.MaxReportElements)
+		return apiclient.GetJSON[StatsReport](ctx, e, "/v1/members/stats?"+query.Encode(), schema.MaxReportElements)
 	})
 }
 
 // GetEvidence returns one endpoint's verified proofs of equivocation; nodes hold different ones.
 // A proof that a filter rejects is dropped before it is verified.
 func (c *Client) GetEvidence(ctx context.Context, filters ...func(*chain.Evidence) bool) ([]*chain.Evidence, error) {
-	return tryEndpoints(ctx, c, bulkRead, func(ctx context.Context, e *endpoint) ([]*chain.Evidence, error) {
-		list, err := getJSON[schema.EvidenceList](ctx, e, "/v1/evidence", schema.MaxEvidenceElements)
+	return tryEndpoints(ctx, c, failover.BulkRead, func(ctx context.Context, e *apiclient.Client) ([]*chain.Evidence, error) {
+		list, err := apiclient.GetJSON[schema.EvidenceList](ctx, e, "/v1/evidence", schema.MaxEvidenceElements)
 		if err != nil {
 			return nil, err
 		}
 		proofs := list.Evidence
 		if slices.Contains(proofs, nil) {
-			return nil, newUnverifiableError("evidence holds null")
+			return nil, trust.NewUnverifiableError("evidence holds null")
 		}
 		for _, isAccepted := range filters {
 			proofs = slices.DeleteFunc(proofs, func(evidence *chain.Evidence) bool { return !isAccepted(evidence) })
@@ -79,21 +82,21 @@ func (c *Client) GetEvidence(ctx context.Context, filters ...func(*chain.Evidenc
 }
 
 // verifyEvidence requires a committee that has been active, because anyone can invent another.
-func (c *Client) verifyEvidence(ctx context.Context, e *endpoint, evidence *chain.Evidence) error {
+func (c *Client) verifyEvidence(ctx context.Context, e *apiclient.Client, evidence *chain.Evidence) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if !c.trust.current.Load().hasCommittee(evidence.CommitteeHash) {
+	if !c.trust.GetCheckpoint().HasCommittee(evidence.CommitteeHash) {
 		if _, _, err := c.fetchLatestRound(ctx, e); err != nil {
 			return err
 		}
-		if !c.trust.current.Load().hasCommittee(evidence.CommitteeHash) {
-			return newUnverifiableError("evidence names committee %s, which has never been active", evidence.CommitteeHash)
+		if !c.trust.GetCheckpoint().HasCommittee(evidence.CommitteeHash) {
+			return trust.NewUnverifiableError("evidence names committee %s, which has never been active", evidence.CommitteeHash)
 		}
 	}
-	committee, err := c.loadCommittee(ctx, e, evidence.CommitteeHash)
+	committee, err := c.trust.LoadCommittee(ctx, c.newSource(e), evidence.CommitteeHash)
 	if err != nil {
 		return err
 	}
-	return markUnverifiable(evidence.Verify(chain.StandardVerifier{}, c.networkID, committee))
+	return trust.MarkUnverifiable(evidence.Verify(chain.StandardVerifier{}, c.networkID, committee))
 }

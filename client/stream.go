@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
 // These bound the unverified rounds that a stream reads ahead, and that are verified together.
@@ -22,7 +24,7 @@ const (
 // stream is one connection of a subscription.
 type stream struct {
 	*Subscription
-	endpoint *endpoint
+	endpoint *apiclient.Client
 	// nextRound is the lowest round still to come. It is 0 before the first round of a subscription from the latest round.
 	nextRound uint64
 	// minRound is set until a stream from the latest round has its first one.
@@ -45,30 +47,29 @@ type receivedRound struct {
 
 // followStream delivers the rounds of one connection, and returns why it ended. It releases the
 // caller's connect slot.
-func (s *Subscription) followStream(e *endpoint) error {
+func (s *Subscription) followStream(e *apiclient.Client) error {
 	connection := &stream{
 		Subscription: s, endpoint: e, nextRound: s.from,
 		rounds: make(chan receivedRound, maxBatchRounds), bufferedBytes: semaphore.NewWeighted(maxBatchBytes),
-		lag:        lagMonitor{window: e.timeout, period: s.client.genesis.Period()},
-		returnTime: time.Now().Add(addJitter(s.returnDelay)),
+		lag:        lagMonitor{window: s.client.options.RequestTimeout, period: s.client.genesis.Period()},
+		returnTime: time.Now().Add(failover.AddJitter(s.returnDelay)),
 	}
 	if s.parent != nil {
 		connection.nextRound = s.parent.Round + 1
 	}
-	path := fmt.Sprintf("/v1/stream?format=binary&from=%d", connection.nextRound)
 	if connection.nextRound == 0 || s.skipsBacklog {
 		connection.isAtLatest = true
-		connection.minRound = max(connection.nextRound, s.client.trust.newestRound.Load())
-		path = fmt.Sprintf("/v1/stream?format=binary&min_round=%d", connection.minRound)
+		connection.minRound = max(connection.nextRound, s.client.getNewestRound())
+		return connection.follow(0)
 	}
-	return connection.follow(path)
+	return connection.follow(connection.nextRound)
 }
 
-func (s *stream) follow(path string) error {
+func (s *stream) follow(from uint64) error {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	go func() {
 		defer close(s.rounds)
-		cancel(s.readRounds(ctx, path))
+		cancel(s.readRounds(ctx, from))
 	}()
 	defer func() {
 		cancel(nil)
@@ -80,9 +81,9 @@ func (s *stream) follow(path string) error {
 	for {
 		start := time.Now()
 		batch := s.waitForBatch()
-		if len(batch) == 0 && s.nextRound != 0 && s.endpoint.streamedRound.Load() >= s.nextRound {
+		if len(batch) == 0 && s.nextRound != 0 && s.client.streamedRounds[s.endpoint].Load() >= s.nextRound {
 			// Another subscription has that round from this endpoint, so the link is only congested.
-			batch, _ = s.receiveBatch(s.endpoint.timeout)
+			batch, _ = s.receiveBatch(s.client.options.RequestTimeout)
 		}
 		if len(batch) == 0 {
 			cancel(errSilent)
@@ -100,7 +101,7 @@ func (s *stream) follow(path string) error {
 			batch = batch[count:]
 		}
 		// Right after a round, the next one is furthest away.
-		if !s.client.isStale(s.parent) && time.Now().After(s.returnTime) && s.client.pool.hasBetterEndpoint(s.endpoint) {
+		if !s.client.isStale(s.parent) && time.Now().After(s.returnTime) && s.client.pool.HasBetterEndpoint(s.endpoint) {
 			return errReturning
 		}
 	}
@@ -111,9 +112,9 @@ func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 	c, e := s.client, s.endpoint
 	c.loadForkIfDue(s.ctx)
 	start := time.Now()
-	snapshots, err := runWithTimeout(
+	snapshots, err := failover.RunWithTimeout(
 		s.ctx,
-		e.timeout,
+		c.options.RequestTimeout,
 		func(ctx context.Context) ([]*Snapshot, error) { return s.verifyRounds(ctx, rounds) },
 	)
 	if err != nil {
@@ -121,30 +122,28 @@ func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 	}
 	s.lag.waitTime += time.Since(start)
 
-	if s.parent == nil {
-		c.waitForDelistings(s.ctx)
-	}
 	last := rounds[len(rounds)-1]
 	s.parent = &last.Header
 	s.nextRound = last.Header.Round + 1
 	s.isAtLatest = false
 	s.extraDelay -= s.extraDelay / 8
-	if s.parent.Round > e.streamedRound.Load() {
-		e.streamedRound.Store(s.parent.Round)
+	if s.parent.Round > c.streamedRounds[e].Load() {
+		c.streamedRounds[e].Store(s.parent.Round)
 	}
 	isStale := c.isStale(s.parent)
 	if !isStale {
-		c.pool.recordSuccess(e)
+		c.pool.RecordSuccess(e)
 	}
 
-	s.unsent = snapshots
+	if snapshots = c.deleteUndeliverable(snapshots); len(snapshots) > 0 {
+		s.unsent = snapshots
+	}
 	if isSuperseded := s.skipsBacklog && (hasSuccessor || len(s.rounds) > 0); !isSuperseded {
 		s.sendBatch()
 	}
 	if err := s.ctx.Err(); err != nil {
 		return err
 	}
-	c.advanceCheckpoint(s.ctx, e, last)
 	c.saver.saveIfDue(s.ctx)
 
 	isLagging := s.lag.recordBatch(len(rounds), isStale, s.hasAlternative())
@@ -168,55 +167,48 @@ func (s *stream) sendBatch() {
 	s.unsent = nil
 }
 
+// verifyRounds checks that rounds are the next ones of the subscription.
 func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Snapshot, error) {
-	c, e := s.client, s.endpoint
+	c, first := s.client, &rounds[0].Header
 	if s.isAtLatest {
 		return s.verifyLatestRounds(ctx, rounds)
 	}
-	if err := s.linkRounds(ctx, rounds); err != nil {
-		return nil, err
-	}
-	if s.parent == nil {
-		return c.verifyRange(ctx, e, s.from, rounds)
-	}
-	c.repeatBranchChecks(e)
-	return c.verifySuccessors(ctx, e, s.parent, rounds)
-}
-
-// linkRounds makes the checks of a read of history for the first round of a subscription, and for rounds of retired keys.
-func (s *stream) linkRounds(ctx context.Context, rounds []*chain.Round) error {
-	c, e := s.client, s.endpoint
-	isFirstBatch := s.parent == nil || s.parent.Round+1 == s.from
-	if !isFirstBatch && !c.needsAncestry(&rounds[0].Header) {
-		return nil
-	}
-	if err := e.linkSlots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer e.linkSlots.Release(1)
-	if err := c.checkAncestries(ctx, e, rounds); err != nil || !isFirstBatch {
-		return err
-	}
-	// The caller vouches for a parent, which replaces the checks and hash links of the rounds up to it.
-	isAfterParent := func(trusted *chain.CertifiedHeader) bool { return s.parent == nil || trusted.Round > s.parent.Round }
-	if slices.ContainsFunc(c.trust.postponedChecks.listRequired(e), isAfterParent) {
-		if err := c.checkUnconfirmedRounds(ctx, e, &rounds[len(rounds)-1].Header); err != nil {
-			return err
+	if last := rounds[len(rounds)-1].Header.Round; last < c.getNewestRound() && c.getCachedRound(last) == nil {
+		if err := c.provingSlots.Acquire(ctx, 1); err != nil {
+			return nil, err
 		}
+		defer c.provingSlots.Release(1)
 	}
-	if err := c.checkBranchFrom(ctx, e, &rounds[0].Header); err != nil || s.parent != nil {
-		return err
+	proofs := source{s.endpoint, c, s.verifier}
+	snapshots, err := proofs.verifyRounds(ctx, rounds, nil)
+	if err != nil || s.parent == nil {
+		return snapshots, cmp.Or(err, trust.CheckFirstRound(first, s.from))
 	}
-	return c.checkBranches(markHistoryRead(ctx), e, new(chain.NewCertifiedHeader(rounds[0])))
+	if err = first.CheckParent(s.parent); err == nil {
+		return snapshots, nil
+	}
+
+	if truncation := trust.NewTruncation(s.parent, first); truncation != nil {
+		c.trust.RecordTruncation(truncation)
+		c.reportTruncation()
+		return snapshots, nil
+	}
+	// The parent of SubscribeAfter may be on another branch than the checkpoint.
+	hasSameSigners := first.CommitteeHash == s.parent.NextCommitteeHash && first.Incarnation == s.parent.Incarnation
+	if hasSameSigners && s.parent.Height > 0 && chain.CheckSameChain(s.parent, first) != nil {
+		parent := chain.CertifiedHeader{Header: *s.parent, HeaderHash: s.parent.Hash()}
+		return nil, s.verifier.RaiseFork(ctx, proofs, &ForkError{Trusted: parent, Conflicting: chain.NewCertifiedHeader(rounds[0])})
+	}
+	return nil, trust.MarkUnverifiable(err)
 }
 
 // verifyLatestRounds verifies the first rounds of a stream from the latest round.
 func (s *stream) verifyLatestRounds(ctx context.Context, rounds []*chain.Round) ([]*Snapshot, error) {
 	c, e := s.client, s.endpoint
-	if err := c.checkMinRound(ctx, e, rounds[0], s.minRound); err != nil {
+	if err := c.checkLatestRound(ctx, e, rounds[0], s.minRound); err != nil {
 		return nil, err
 	}
-	snapshots, err := c.verifyRange(ctx, e, 0, rounds)
+	snapshots, err := c.newSource(e).verifyRounds(ctx, rounds, nil)
 	last := &rounds[len(rounds)-1].Header
 	if err == nil && !c.isStale(last) && c.isOverdue(last.Round+1) &&
 		c.findNewerRound(ctx, e, snapshots[len(snapshots)-1]).Header.Round > last.Round {
@@ -227,28 +219,16 @@ func (s *stream) verifyLatestRounds(ctx context.Context, rounds []*chain.Round) 
 	}
 
 	// This subscription would have to deliver every successor of last, at the rate that e chooses.
-	_, _ = c.readLatestRound(ctx) // It raises newestRound if any endpoint has a newer round.
-	if c.trust.newestRound.Load() > last.Round {
+	_, _ = c.readLatestRound(ctx) // It advances the checkpoint if any endpoint has a newer round.
+	if c.getNewestRound() > last.Round {
 		return nil, errStaleStream
 	}
 	return snapshots, nil
 }
 
-// advanceCheckpoint follows the handovers up to the verified round, if SubscribeAfter has started in a
-// later term than the checkpoint's. The checkpoint of a client that is in use would otherwise expire.
-func (c *Client) advanceCheckpoint(ctx context.Context, e *endpoint, round *chain.Round) {
-	if c.options.TrustExpiredCheckpoint || round.Header.Round <= c.trust.current.Load().Header.Round {
-		return
-	}
-	// The next round repeats a failed attempt.
-	_ = c.runCheck(ctx, e, handoverCheck, func(ctx context.Context) error {
-		return c.findFork(ctx, e, new(chain.NewCertifiedHeader(round)))
-	})
-}
-
 // hasAlternative reports whether the next round is known to exist, and another endpoint could deliver it.
 func (s *stream) hasAlternative() bool {
-	return len(s.client.pool.endpoints) > 1 && s.client.trust.newestRound.Load() >= max(s.nextRound, 1)
+	return len(s.client.pool.Endpoints) > 1 && s.client.getNewestRound() >= max(s.nextRound, 1)
 }
 
 // waitForBatch is receiveBatch under the silence timeout, which it shortens once the next round is known to exist.
@@ -276,22 +256,22 @@ func (s *stream) computeSilenceTimeout() time.Duration {
 	return untilSampleTime + s.client.computeOverdueDelay() + s.extraDelay
 }
 
-func (s *stream) readRounds(ctx context.Context, path string) error {
-	response, err := s.endpoint.open(ctx, s.endpoint.streamClient, path, "")
+func (s *stream) readRounds(ctx context.Context, from uint64) error {
+	frames, err := s.endpoint.OpenStream(ctx, from)
 	<-s.client.connectSlots
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
+	defer frames.Close()
 
-	for frames := newFrameReader(response.Body); ; {
-		round, err := frames.readRound()
+	for {
+		round, err := frames.ReadRound()
 		if err != nil {
 			return err
 		}
-		received := receivedRound{round, int64(frames.payload.Len())}
+		received := receivedRound{round, int64(frames.CountPayloadBytes())}
 		if err := s.bufferedBytes.Acquire(ctx, received.byteCount); err != nil {
-			return markUnavailable(err)
+			return apiclient.MarkUnavailable(err)
 		}
 		select {
 		case s.rounds <- received:

@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
@@ -24,9 +27,9 @@ const (
 )
 
 var (
-	errSilent      = fmt.Errorf("%w: the next round is overdue", ErrUnavailable)
+	errSilent      = failover.MarkBehind(fmt.Errorf("%w: the next round is overdue", ErrUnavailable))
 	errLagging     = fmt.Errorf("%w: the stream is behind and catches up too slowly", ErrUnavailable)
-	errStaleStream = fmt.Errorf("%w: its latest round is stale", ErrUnavailable)
+	errStaleStream = failover.MarkBehind(fmt.Errorf("%w: its latest round is stale", ErrUnavailable))
 	// errReturning ends a healthy stream.
 	errReturning = errors.New("a preferred endpoint has recovered")
 )
@@ -37,14 +40,16 @@ func (c *Client) computeOverdueDelay() time.Duration {
 }
 
 // Subscription delivers each published round once and in order, across reconnects and failover.
-// It retries until it is closed, a fork is proven or the root of trust expires.
+// It retries until it is closed, a fork is proven, the root of trust expires, or every endpoint has a newer format.
 // Only one goroutine may receive from it.
 type Subscription struct {
-	client  *Client
-	ctx     context.Context
-	cancel  context.CancelFunc
-	batches chan []*Snapshot
-	pending []*Snapshot
+	client *Client
+	// verifier is the client's, unless only the parent of SubscribeAfter is an unexpired root of trust.
+	verifier *trust.Verifier
+	ctx      context.Context
+	cancel   context.CancelFunc
+	batches  chan []*Snapshot
+	pending  []*Snapshot
 	// err is why the subscription has ended. It is set before batches is closed.
 	err error
 	// lastFailure is that of the last endpoint, for a view that has no round yet.
@@ -71,25 +76,28 @@ func (c *Client) Subscribe(ctx context.Context, from uint64) *Subscription {
 // SubscribeAfter streams the successors of parent, which the caller trusts: Genesis.Header(), or
 // the newest header of its own store.
 func (c *Client) SubscribeAfter(ctx context.Context, parent *chain.Header) *Subscription {
-	c.trust.addTrustedHeader(parent)
-	return c.startSubscription(ctx, &Subscription{parent: parent, from: parent.Round + 1})
+	s := &Subscription{parent: parent, from: parent.Round + 1}
+	if parent.Round > c.getNewestRound() && errors.Is(c.trust.CheckRoot(), ErrCheckpointExpired) {
+		s.verifier = c.newVerifier(&Checkpoint{Header: *parent, Terms: []Term{{FirstRound: 1, CommitteeHash: parent.NextCommitteeHash}}})
+	}
+	return c.startSubscription(ctx, s)
 }
 
 func (c *Client) startSubscription(ctx context.Context, s *Subscription) *Subscription {
-	s.client = c
+	s.client, s.verifier = c, cmp.Or(s.verifier, c.trust)
 	s.batches = make(chan []*Snapshot)
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(s.batches)
-		defer context.AfterFunc(c.trust.forked, s.cancel)()
+		defer context.AfterFunc(c.forked, s.cancel)()
 		s.err = s.followEndpoints()
 	}()
 	return s
 }
 
 // Next waits for the next round. A stale round is consumed and returned inside a *StaleError.
-// Any other error is that of ctx, or is permanent: a *ForkError, ErrCheckpointExpired, or the error
-// of the subscription's context.
+// A *TruncatedError repeats until Client.AcknowledgeTruncation. Any other error is that of ctx, or is permanent:
+// a *ForkError, ErrCheckpointExpired, ErrUnsupportedFormat, or the error of the subscription's context.
 func (s *Subscription) Next(ctx context.Context) (*Snapshot, error) {
 	batch, err := s.NextBatch(ctx)
 	if err != nil {
@@ -104,23 +112,23 @@ func (s *Subscription) Next(ctx context.Context) (*Snapshot, error) {
 
 // NextBatch waits for one or more next rounds, whatever their age.
 func (s *Subscription) NextBatch(ctx context.Context) ([]*Snapshot, error) {
-	if fork := s.client.trust.getFork(); fork != nil {
-		return nil, fork
-	}
-	if batch := s.pending; len(batch) > 0 {
-		s.pending = nil
-		s.client.startRootRefresh()
-		return batch, nil
-	}
-	select {
-	case batch, isOpen := <-s.batches:
-		if !isOpen {
-			return nil, s.err
+	for {
+		if err := s.client.checkTruncation(); err != nil {
+			return nil, err
 		}
-		s.client.startRootRefresh()
-		return batch, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+		batch := s.client.deleteUndeliverable(s.pending)
+		if s.pending = nil; len(batch) > 0 {
+			s.client.refreshAgingRoot()
+			return batch, nil
+		}
+		select {
+		case s.pending = <-s.batches:
+			if s.pending == nil {
+				return nil, s.err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 }
 
@@ -134,36 +142,40 @@ func (s *Subscription) Close() {
 // followEndpoints returns why the subscription has ended.
 func (s *Subscription) followEndpoints() error {
 	s.returnDelay = minReturnDelay
-	firstParent := s.parent
-	for retryDelay := minRetryDelay; ; {
-		if s.parent == firstParent && s.from != 0 {
-			_ = s.client.prepareAncestryCheck(s.ctx, s.from) // The next check returns the errors that end a subscription.
+	for retryDelay := failover.MinRetryDelay; ; {
+		if s.from != 0 {
+			s.client.prepareRoot(s.ctx, chain.MaxRound)
 		}
-		if err := cmp.Or(s.client.trust.checkRoot(s.parent), s.ctx.Err()); err != nil {
+		if err := cmp.Or(s.client.trust.GetFork(), s.verifier.CheckRoot(), s.ctx.Err()); err != nil {
 			return err
 		}
-		hasDelivered := s.followEachEndpoint()
+		hasDelivered, err := s.followEachEndpoint()
+		if err != nil {
+			return err
+		}
 		if hasDelivered {
-			retryDelay = minRetryDelay
+			retryDelay = failover.MinRetryDelay
 			continue
 		}
 		// The jitter spreads the reconnects of a restarted gateway's subscribers.
-		ctxtime.Sleep(s.ctx, addJitter(retryDelay))
-		retryDelay = min(2*retryDelay, maxRetryDelay)
+		ctxtime.Sleep(s.ctx, failover.AddJitter(retryDelay))
+		retryDelay = min(2*retryDelay, failover.MaxRetryDelay)
 	}
 }
 
 // followEachEndpoint returns after the first stream that has delivered a useful round, or false if none has.
-func (s *Subscription) followEachEndpoint() (hasDelivered bool) {
-	for tried := []*endpoint(nil); len(tried) < len(s.client.pool.endpoints); {
+// It fails if every endpoint has a newer format.
+func (s *Subscription) followEachEndpoint() (hasDelivered bool, _ error) {
+	var unsupported []error
+	for tried := []*apiclient.Client(nil); len(tried) < len(s.client.pool.Endpoints); {
 		select {
 		case s.client.connectSlots <- struct{}{}:
 		case <-s.ctx.Done():
-			return false
+			return false, nil
 		}
 		// The order comes after the wait, during which other subscriptions may have found a failure.
-		endpoints, _ := s.client.pool.orderEndpoints()
-		e := endpoints[slices.IndexFunc(endpoints, func(e *endpoint) bool { return !slices.Contains(tried, e) })]
+		endpoints, _ := s.client.pool.OrderEndpoints()
+		e := endpoints[slices.IndexFunc(endpoints, func(e *apiclient.Client) bool { return !slices.Contains(tried, e) })]
 		tried = append(tried, e)
 
 		previous := s.parent
@@ -171,18 +183,24 @@ func (s *Subscription) followEachEndpoint() (hasDelivered bool) {
 		err := s.followStream(e)
 		err = s.client.findHiddenFork(s.ctx, e, err)
 		if s.ctx.Err() != nil && !errors.Is(err, ErrFork) {
-			return false
+			return false, nil
 		}
 		s.recordStreamEnd(e, err, time.Since(start))
 		if s.parent != previous && !errors.Is(err, errStaleStream) {
-			return true
+			return true, nil
+		}
+		if errors.Is(err, ErrUnsupportedFormat) {
+			unsupported = append(unsupported, err)
 		}
 	}
-	return false
+	if len(unsupported) == len(s.client.pool.Endpoints) {
+		return false, errors.Join(unsupported...)
+	}
+	return false, nil
 }
 
 // recordStreamEnd adapts the delays to a stream that err has ended after duration, and reports a failure.
-func (s *Subscription) recordStreamEnd(e *endpoint, err error, duration time.Duration) {
+func (s *Subscription) recordStreamEnd(e *apiclient.Client, err error, duration time.Duration) {
 	c := s.client
 	if duration > maxReturnDelay {
 		s.returnDelay = minReturnDelay
@@ -191,6 +209,9 @@ func (s *Subscription) recordStreamEnd(e *endpoint, err error, duration time.Dur
 		s.returnDelay = min(2*s.returnDelay, maxReturnDelay)
 		return
 	}
+	if errors.Is(err, trust.ErrRetired) && c.trust.IsStale(c.trust.GetCheckpoint()) {
+		_, _ = c.readLatestRound(s.ctx) // Only a later committee can prove the stream's rounds.
+	}
 	if errors.Is(err, errSilent) {
 		s.extraDelay = min(2*s.extraDelay+minOverdueDelay, c.options.RequestTimeout)
 		// Silence before round 1 is overdue is no failure. The endpoints still rotate, because the local clock may be slow.
@@ -198,5 +219,5 @@ func (s *Subscription) recordStreamEnd(e *endpoint, err error, duration time.Dur
 			return
 		}
 	}
-	s.lastFailure.Store(new(c.reportFailure(e, err)))
+	s.lastFailure.Store(new(c.pool.ReportFailure(e, err)))
 }

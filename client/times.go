@@ -6,18 +6,28 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
 // GetRoundAtTime returns the newest round whose header's timestamp is at most at, which its
-// successor proves. It fails with ErrBeforeFirstRound, with ErrNotPublished until that successor
-// exists, and with a *StaleError that carries the round if that was already stale at that time.
+// successor proves. It fails with ErrBeforeFirstRound, with ErrNotPublished until that successor exists, with an *UnknownError
+// if a restart may have dropped that round, and with a *StaleError that carries the round if that was already stale at that time.
 func (c *Client) GetRoundAtTime(ctx context.Context, at time.Time) (*Snapshot, error) {
-	snapshot, err := c.findRoundAtTime(ctx, at.UnixMilli())
+	getHeader := func(snapshot *Snapshot) (*chain.Header, bool) { return &snapshot.Header, snapshot.round.IsCertified() }
+	snapshot, err := readAtTime(ctx, c, at, getHeader, func(ctx context.Context, e *apiclient.Client, query string) ([]*Snapshot, error) {
+		rounds, err := e.GetRounds(ctx, "/v1/rounds?format=binary&limit=2&"+query, 2)
+		if err != nil {
+			return nil, err
+		}
+		return c.newSource(e).verifyRounds(ctx, rounds, nil)
+	})
 	if err != nil {
 		return nil, err
 	}
-	c.waitForDelistings(ctx)
-	if stale := c.checkAgeAt(snapshot, at); stale != nil {
+	if stale := c.checkAgeAt(&snapshot.Header, at); stale != nil {
+		stale.Snapshot = snapshot
 		return nil, stale
 	}
 	return snapshot, nil
@@ -30,69 +40,68 @@ func (c *Client) GetPriceAtTime(ctx context.Context, pair string, at time.Time) 
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := c.findRoundAtTime(ctx, at.UnixMilli())
+	getHeader := func(result pairResult) (*chain.Header, bool) { return result.header, result.isCertified }
+	result, err := readAtTime(ctx, c, at, getHeader, func(ctx context.Context, e *apiclient.Client, query string) ([]pairResult, error) {
+		return c.fetchPairResults(ctx, e, pair, query, 2)
+	})
 	if err != nil {
 		return nil, err
 	}
-	c.findDelisting(ctx, snapshot.Committee, snapshot.Header.Round, pair)
-	price, err := snapshot.GetHistoricalPrice(pair)
-	if stale := c.checkAgeAt(snapshot, at); stale != nil {
+	price, err := c.getPairPrice(ctx, pair, result)
+	if stale := c.checkAgeAt(result.header, at); stale != nil {
 		stale.Price = price
 		return nil, stale
 	}
 	return price, err
 }
 
-func (c *Client) checkAgeAt(snapshot *Snapshot, at time.Time) *StaleError {
-	if !c.genesis.IsStale(snapshot.TimestampMs(), at.UnixMilli()) {
+func (c *Client) checkAgeAt(header *chain.Header, at time.Time) *StaleError {
+	quoteTimeMs := c.genesis.QuoteTimeMs(header)
+	if !c.genesis.IsStale(quoteTimeMs, at.UnixMilli()) {
 		return nil
 	}
-	return &StaleError{Round: snapshot.Header.Round, Age: convertMs(at.UnixMilli() - snapshot.TimestampMs()), Snapshot: snapshot}
+	return &StaleError{Round: header.Round, Age: convertMs(at.UnixMilli() - quoteTimeMs)}
 }
 
-func (c *Client) findRoundAtTime(ctx context.Context, timeMs int64) (*Snapshot, error) {
-	snapshot, err := readHistory(ctx, c, smallRead, func(ctx context.Context, e *endpoint) (*Snapshot, error) {
-		return c.fetchRoundAtTime(ctx, e, timeMs)
-	})
-	if err == nil && snapshot.Header.TimestampMs > timeMs {
-		return nil, fmt.Errorf("%s is %w, whose timestamp is %s",
-			formatTime(timeMs), ErrBeforeFirstRound, formatTime(snapshot.Header.TimestampMs))
-	}
-	return snapshot, err
-}
-
-// fetchRoundAtTime returns the newest round up to timeMs, or the chain's first round if that is later.
-func (c *Client) fetchRoundAtTime(ctx context.Context, e *endpoint, timeMs int64) (*Snapshot, error) {
-	rounds, err := e.getRounds(ctx, fmt.Sprintf("/v1/rounds?format=binary&limit=2&from_ms=%d&to_ms=%[1]d", max(timeMs, 1)), 2)
-	if err != nil {
-		return nil, err
-	}
-	snapshots, err := c.verifyPastRange(ctx, e, 0, rounds)
-	if err != nil {
-		return nil, err
-	}
-	for _, snapshot := range snapshots {
-		if err := c.checkTimestamp(&snapshot.Header); err != nil {
+// readAtTime returns the newest round up to at. fetchRange returns the one or two verified rounds that query selects.
+func readAtTime[T any](
+	ctx context.Context, c *Client, at time.Time, getHeader func(T) (header *chain.Header, isCertified bool),
+	fetchRange func(ctx context.Context, e *apiclient.Client, query string) ([]T, error),
+) (zero T, _ error) {
+	timeMs := at.UnixMilli()
+	attempt := func(ctx context.Context, e *apiclient.Client) ([]T, error) {
+		rounds, err := fetchRange(ctx, e, fmt.Sprintf("from_ms=%d&to_ms=%[1]d", max(timeMs, 1)))
+		if err != nil {
 			return nil, err
 		}
+		first, isCertified := getHeader(rounds[0])
+		last, _ := getHeader(rounds[len(rounds)-1])
+		switch {
+		case first.TimestampMs > timeMs:
+			return rounds, checkStart(first, timeMs)
+		case last.TimestampMs <= timeMs && last != first:
+			return nil, newNotNewestError(first, timeMs)
+		case last.TimestampMs < timeMs:
+			return nil, newUnprovenError(last, timeMs)
+		case !isCertified:
+			return nil, &UnknownError{Round: first.Round}
+		}
+		return rounds, nil
+	}
+	rounds, err := readHistory(ctx, c, failover.SmallRead, c.genesis.RoundAt(timeMs)+1, attempt)
+	if err != nil {
+		return zero, unwrapUnknown(err)
 	}
 
-	first := &snapshots[0].Header
-	last := &snapshots[len(snapshots)-1].Header
+	first, _ := getHeader(rounds[0])
+	last, _ := getHeader(rounds[len(rounds)-1])
 	switch {
 	case first.TimestampMs > timeMs:
-		return snapshots[0], checkStart(first, timeMs)
-	case last.TimestampMs > timeMs || last == first && first.TimestampMs == timeMs:
-		return snapshots[0], nil
-	case last != first:
-		return nil, newNotNewestError(first, timeMs)
+		return zero, fmt.Errorf("%s is %w, whose timestamp is %s", formatTime(timeMs), ErrBeforeFirstRound, formatTime(first.TimestampMs))
+	case last.IsUnknown(first.Round+1) && timeMs >= first.TimestampMs+c.genesis.PeriodMs:
+		return zero, &UnknownError{first.Round + 1, last.Round}
 	}
-	return nil, newUnprovenError(last, timeMs)
-}
-
-// checkTimestamp applies to each verified header that a read selects by its time.
-func (c *Client) checkTimestamp(header *chain.Header) error {
-	return markUnverifiable(c.trust.current.Load().checkTimestamp(c.genesis, header))
+	return rounds[0], nil
 }
 
 // checkStart checks that no round before first can have been the newest at timeMs.
@@ -104,7 +113,7 @@ func checkStart(first *chain.Header, timeMs int64) error {
 }
 
 func newNotNewestError(header *chain.Header, timeMs int64) error {
-	return newUnverifiableError("round %d is not the newest at %s", header.Round, formatTime(timeMs))
+	return trust.NewUnverifiableError("round %d is not the newest at %s", header.Round, formatTime(timeMs))
 }
 
 func newUnprovenError(last *chain.Header, timeMs int64) error {

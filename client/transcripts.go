@@ -11,6 +11,9 @@ import (
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
 // transcriptsPerRequest keeps one response, about 200 KB a round, within the request timeout.
@@ -30,7 +33,7 @@ func (c *Client) GetTranscripts(ctx context.Context, headers []*chain.Header) ([
 	var failure error
 	for start := 0; start < len(headers); start += transcriptsPerRequest {
 		end := min(start+transcriptsPerRequest, len(headers))
-		_, err := tryEndpoints(ctx, c, bulkRead, func(ctx context.Context, e *endpoint) (struct{}, error) {
+		_, err := tryEndpoints(ctx, c, failover.BulkRead, func(ctx context.Context, e *apiclient.Client) (struct{}, error) {
 			return struct{}{}, c.fetchMissingTranscripts(ctx, e, headers[start:end], transcripts[start:end])
 		})
 		if err != nil && (!errors.Is(err, ErrPruned) || errors.Is(err, ErrUnavailable)) {
@@ -42,7 +45,9 @@ func (c *Client) GetTranscripts(ctx context.Context, headers []*chain.Header) ([
 }
 
 // fetchMissingTranscripts fills the nil transcripts, with one request for each run of consecutive headers.
-func (c *Client) fetchMissingTranscripts(ctx context.Context, e *endpoint, headers []*chain.Header, transcripts []*chain.Transcript) error {
+func (c *Client) fetchMissingTranscripts(
+	ctx context.Context, e *apiclient.Client, headers []*chain.Header, transcripts []*chain.Transcript,
+) error {
 	var firstStoredRound uint64
 	for start := 0; start < len(headers); {
 		end := start + 1
@@ -68,36 +73,37 @@ func (c *Client) fetchMissingTranscripts(ctx context.Context, e *endpoint, heade
 }
 
 // fetchTranscripts fills transcripts with those that e has for the consecutive headers.
-func (c *Client) fetchTranscripts(ctx context.Context, e *endpoint, headers []*chain.Header, transcripts []*chain.Transcript) error {
+func (c *Client) fetchTranscripts(
+	ctx context.Context, e *apiclient.Client, headers []*chain.Header, transcripts []*chain.Transcript,
+) error {
 	// A request while the response is open would need a second connection.
 	committees := make([]*chain.Committee, len(headers))
 	for index, header := range headers {
-		committee, err := c.loadCommittee(ctx, e, header.CommitteeHash)
+		committee, err := c.trust.LoadCommittee(ctx, c.newSource(e), header.CommitteeHash)
 		if err != nil {
 			return err
 		}
 		committees[index] = committee
 	}
-	return e.get(ctx, formatRangePath(headers[0].Round, len(headers))+"&transcripts=true", "", func(response *http.Response) error {
-		frames := newFrameReader(response.Body)
+	return e.Get(ctx, apiclient.FormatRangePath(headers[0].Round, len(headers))+"&transcripts=true", func(response *http.Response) error {
+		frames := apiclient.NewFrameReader(response.Body)
 		for index, header := range headers {
 			committee := committees[index]
-			if _, err := frames.readRound(); errors.Is(err, io.EOF) {
-				return markUnavailable(fmt.Errorf("round %d is %w", header.Round, ErrNotPublished))
+			if _, err := frames.ReadRound(); errors.Is(err, io.EOF) {
+				return apiclient.MarkUnavailable(fmt.Errorf("round %d is %w", header.Round, ErrNotPublished))
 			} else if err != nil {
 				return err
 			}
-			transcript, err := frames.readTranscript(committee)
+			transcript, err := frames.ReadTranscript(committee)
 			if transcript != nil {
-				err = markUnverifiable(transcript.Verify(header, committee))
+				err = trust.MarkUnverifiable(transcript.Verify(header, committee))
 			}
 			if err != nil {
 				return err
 			}
 			transcripts[index] = transcript
 		}
-		// Reading to the end lets the connection be reused.
-		_, _ = frames.reader.Peek(1)
+		frames.WaitForEnd()
 		return nil
 	})
 }

@@ -58,19 +58,13 @@ func (v *View) followRounds() {
 	c := v.subscription.client
 	pollChecks := time.NewTicker(pollCheckInterval)
 	defer pollChecks.Stop()
-	for committeeHash := c.genesis.Committee.Hash(); ; {
+	for {
 		select {
 		case batch, isOpen := <-v.subscription.batches:
 			if !isOpen {
 				return
 			}
-			latest := batch[len(batch)-1]
-			c.views.storeSnapshot(latest)
-			// A read of the view makes no request, so it can tell a delisted pair only from earlier answers.
-			if latest.Header.CommitteeHash != committeeHash {
-				committeeHash = latest.Header.CommitteeHash
-				c.startDelistingSearch(&latest.Header)
-			}
+			c.views.storeSnapshot(batch[len(batch)-1])
 		case <-pollChecks.C:
 			c.pollIfOverdue()
 		}
@@ -125,6 +119,24 @@ func (v *View) readPrice(pair string, price *Price) (*Price, error) {
 	return snapshot.readFreshPrice(pair, price)
 }
 
+// GetPriceWithin is Snapshot.GetPriceWithin for the newest round. It also fails as GetLatestRound does.
+func (v *View) GetPriceWithin(pair string, toleranceBps int, maxEvidenceAge time.Duration) (*Price, error) {
+	snapshot, err := v.getSnapshot(v.state.Load())
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.GetPriceWithin(pair, toleranceBps, maxEvidenceAge)
+}
+
+// GetResult is Snapshot.GetResult for the newest round. It also fails as GetLatestRound does.
+func (v *View) GetResult(pair string) (*Result, error) {
+	snapshot, err := v.getSnapshot(v.state.Load())
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.GetResult(pair)
+}
+
 // GetRate returns the rate of pair in the newest round. It fails as GetLatestRound and Snapshot.GetRate do.
 func (v *View) GetRate(pair string) (*Rate, error) {
 	snapshot, err := v.getSnapshot(v.state.Load())
@@ -139,10 +151,10 @@ func (v *View) GetRate(pair string) (*Rate, error) {
 //
 // It never blocks silently. It returns a *StaleError when the newest round becomes stale, or
 // ErrUnavailable if there is none, and while that lasts, after each period or 5 s; call it again.
-// A *ForkError, ErrCheckpointExpired and the error of the view's context are permanent.
+// A *ForkError, ErrCheckpointExpired, ErrUnsupportedFormat and the error of the view's context are permanent.
 func (v *View) WaitForRound(ctx context.Context, after uint64) (*Snapshot, error) {
 	c := v.subscription.client
-	minRound := c.trust.newestRound.Load()
+	minRound := c.getNewestRound()
 	for isReportDue := false; ; {
 		state := v.state.Load()
 		timeout := min(c.genesis.Period(), maxHaltReportInterval)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -20,7 +21,8 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit {ROUND | --bundle FILE}",
 		Short: "Recompute a round from its commits and reveals",
 		Long: "Verify a round's certificate and signed commits, open each commit with its reveal, and recompute every\n" +
-			"result and the header. With --bundle, read the output of `oracle export` and contact no node.",
+			"result and the header. With --bundle, read the output of `oracle export`. That needs --url only if\n" +
+			"your checkpoint shows that every committee of the bundle has retired.",
 		Example: "  oracle audit 12 --url http://127.0.0.1:8080 --genesis genesis.json\n" +
 			"  oracle audit --bundle round-12.json --genesis genesis.json --pair BTC-USD",
 		Args: cobra.MaximumNArgs(1),
@@ -51,7 +53,6 @@ func newAuditCommand() *cobra.Command {
 	reader.register(command)
 	command.Flags().StringVar(&bundleFile, "bundle", "", "audit this file offline")
 	command.Flags().StringVar(&pair, "pair", "", "also list each member's reveal of this pair")
-	command.MarkFlagsMutuallyExclusive("bundle", "url")
 	return command
 }
 
@@ -89,6 +90,9 @@ func printAudit(output io.Writer, audit *client.Audit, pair string) error {
 		}
 	}
 	fmt.Fprintf(table, "Round %d is verified: its commits and reveals give the certified results.\n", header.Round)
+	if audit.IsOrphan {
+		fmt.Fprintln(table, "It is an ORPHAN: a restart has dropped it from the chain, where its number is unknown.")
+	}
 	fmt.Fprintf(table, "Hash:\t%s\nTimestamp:\t%s\n", header.Hash(), formatTimestamp(header.TimestampMs))
 	fmt.Fprintf(table, "Certificate:\t%s in view %d, weight %d of %d\n", audit.Certificate.Kind, audit.Certificate.View,
 		committee.SumWeights(audit.Certificate.Signers), committee.TotalWeight())
@@ -120,8 +124,8 @@ func printReveals(table io.Writer, audit *client.Audit, pair string) error {
 			report = "withheld"
 		case price != chain.NoPrice:
 			report = price.String()
-			if result.IsPriced() {
-				deviation = fmt.Sprintf("%+.2f", 1e4*(price.Float64()/result.Price.Float64()-1))
+			if median := cmp.Or(result.Price, result.Estimate); median != chain.NoPrice {
+				deviation = fmt.Sprintf("%+.2f", 1e4*(price.Float64()/median.Float64()-1))
 			}
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", member.Name, member.Weight, report, deviation)

@@ -47,13 +47,8 @@ func newAverageCommand() *cobra.Command {
 			var average *chain.Average
 			err := reader.runWithClient(func(oracle *client.Client) (err error) {
 				if !hasFrom && !hasTo {
-					latest, err := readLatestRoundOfAnyAge(command.Context(), oracle)
-					if err != nil {
-						return err
-					}
-					reader.checkAge = latest.CheckAge
-					to.Time = time.UnixMilli(latest.Header.TimestampMs)
-					from.Time = to.Add(-window)
+					average, err = readRecentAverage(command.Context(), oracle, &reader, args[0], window)
+					return err
 				}
 				average, err = oracle.GetAverage(command.Context(), args[0], from.Time, to.Time)
 				return err
@@ -83,12 +78,21 @@ func newAverageCommand() *cobra.Command {
 	return command
 }
 
-func readLatestRoundOfAnyAge(ctx context.Context, oracle *client.Client) (*client.Snapshot, error) {
-	latest, err := oracle.GetLatestRound(ctx)
+// readRecentAverage is GetRecentAverage, but in a halt it returns the average up to the stale round. It sets reader.checkAge.
+func readRecentAverage(
+	ctx context.Context, oracle *client.Client, reader *readerFlags, pair string, window time.Duration,
+) (*chain.Average, error) {
+	average, err := oracle.GetRecentAverage(ctx, pair, window)
 	if stale, ok := errors.AsType[*client.StaleError](err); ok {
-		return stale.Snapshot, nil
+		reader.checkAge = stale.Snapshot.CheckAge
+		end := time.UnixMilli(stale.Snapshot.Header.TimestampMs)
+		return oracle.GetAverage(ctx, pair, end.Add(-window), end)
 	}
-	return latest, err
+	if err == nil {
+		last := &client.Price{Round: average.LastRound + 1, TimestampMs: average.ToMs}
+		reader.checkAge = func() error { return checkPriceAge(reader.options.Genesis, last) }
+	}
+	return average, err
 }
 
 func printAverage(output io.Writer, average *chain.Average, isStale bool) {

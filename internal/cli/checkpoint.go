@@ -11,6 +11,7 @@ import (
 
 func newCheckpointCommand() *cobra.Command {
 	reader := readerFlags{needsCheckpointWrite: true}
+	var restart uint64
 	command := &cobra.Command{
 		Use:   "checkpoint",
 		Short: "Create or advance a checkpoint file, and print its round and committee",
@@ -25,6 +26,9 @@ func newCheckpointCommand() *cobra.Command {
 			var checkpoint client.Checkpoint
 			err := reader.runWithClient(func(oracle *client.Client) error {
 				_, err := oracle.GetLatestRound(command.Context())
+				if command.Flags().Changed("acknowledge-truncation") {
+					err = errors.Join(err, oracle.AcknowledgeTruncation(restart))
+				}
 				checkpoint = oracle.Checkpoint()
 				return err
 			})
@@ -39,5 +43,6 @@ func newCheckpointCommand() *cobra.Command {
 		},
 	}
 	reader.register(command)
+	command.Flags().Var((*decimalFlag)(&restart), "acknowledge-truncation", "allow reads of history again after the restart with this number")
 	return command
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -16,6 +17,7 @@ func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "export ROUND",
 		Short:   "Write a bundle from which `oracle audit --bundle` recomputes a round offline",
+		Long:    "Write a round with its transcript and proofs. For a round that a restart has dropped, write its orphan if a node holds it.",
 		Example: "  oracle export 12 --url http://127.0.0.1:8080 --genesis genesis.json",
 		Args:    withUsage(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -25,15 +27,22 @@ func newExportCommand() *cobra.Command {
 			}
 			return reader.runWithClient(func(oracle *client.Client) error {
 				bundle, err := oracle.ExportBundle(command.Context(), round)
-				if err != nil {
+				kind := "round"
+				if errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrTruncated) {
+					var orphanErr error
+					if bundle, orphanErr = oracle.ExportOrphan(command.Context(), round); orphanErr != nil {
+						return errors.Join(err, orphanErr)
+					}
+					kind = "the orphan of round"
+				} else if err != nil {
 					return err
 				}
 				path := cmp.Or(outputFile, fmt.Sprintf("round-%d.json", round))
 				if err := jsonfile.Create(path, bundle, 0o644); err != nil {
 					return err
 				}
-				_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote round %d with %d reveals and %d handovers to %s\n",
-					round, len(bundle.Transcript.Reveals), len(bundle.Handovers), path)
+				_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s %d with %d reveals and %d handovers to %s\n",
+					kind, round, len(bundle.Transcript.Reveals), len(bundle.Handovers), path)
 				return err
 			})
 		},

@@ -101,10 +101,10 @@ func (o *historyOptions) printHistory(ctx context.Context, oracle *client.Client
 	return notListed
 }
 
-// printEntry prints the skipped rounds from round from on, and then entry, as far as they are in the range.
+// printEntry prints the skipped and unknown rounds from round from on, and then entry, as far as they are in the range.
 func (o *historyOptions) printEntry(output io.Writer, from uint64, entry client.HistoryEntry) error {
 	if !o.isJSON {
-		fmt.Fprint(output, formatSkippedRounds(from-1, min(entry.Round, o.to+1)))
+		fmt.Fprint(output, formatMissingRounds(from-1, min(entry.Round, o.to+1), entry.Incarnation))
 	}
 	if entry.Round > o.to {
 		return nil

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -12,16 +13,6 @@ import (
 	"github.com/pico-markets/oracle/client"
 )
 
-// pairOutput is one pair's result in the output of the reading commands.
-type pairOutput struct {
-	Pair          string        `json:"pair"`
-	Status        string        `json:"status"`
-	Price         chain.Decimal `json:"price,omitzero"`
-	Low           chain.Decimal `json:"low,omitzero"`
-	High          chain.Decimal `json:"high,omitzero"`
-	CountedWeight uint64        `json:"counted_weight,omitzero"`
-}
-
 // priceOutput is the JSON output of oracle price. A stale price has both a result and an error.
 type priceOutput struct {
 	*pairOutput
@@ -32,11 +23,51 @@ type priceOutput struct {
 	Error       *readError `json:"error,omitempty"`
 }
 
+// priceOptions select the price that oracle price reads.
+type priceOptions struct {
+	limits                          priceLimits
+	round                           uint64
+	at                              timeFlag
+	hasRound, hasTime, isLastPriced bool
+}
+
+func (o *priceOptions) readPrice(ctx context.Context, oracle *client.Client, pair string) (*client.Price, error) {
+	switch {
+	case o.limits.isSet():
+		return o.readPriceWithin(ctx, oracle, pair)
+	case o.isLastPriced:
+		return oracle.GetLastPrice(ctx, pair)
+	case o.hasRound:
+		return oracle.GetPriceAt(ctx, pair, o.round)
+	case o.hasTime:
+		return oracle.GetPriceAtTime(ctx, pair, o.at.Time)
+	}
+	return oracle.GetPrice(ctx, pair)
+}
+
+func (o *priceOptions) readPriceWithin(ctx context.Context, oracle *client.Client, pair string) (_ *client.Price, err error) {
+	var snapshot *client.Snapshot
+	switch {
+	case o.hasRound:
+		snapshot, err = oracle.GetRound(ctx, o.round)
+	case o.hasTime:
+		snapshot, err = oracle.GetRoundAtTime(ctx, o.at.Time)
+	default:
+		snapshot, err = oracle.GetLatestRound(ctx)
+	}
+	if stale, ok := errors.AsType[*client.StaleError](err); ok {
+		stale.Price, _ = o.limits.getPrice(stale.Snapshot, pair)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return o.limits.getPrice(snapshot, pair)
+}
+
 func newPriceCommand() *cobra.Command {
 	var reader readerFlags
-	var round uint64
-	var at timeFlag
-	var isLastPriced, isJSON bool
+	var options priceOptions
+	var isJSON bool
 	command := &cobra.Command{
 		Use:   "price PAIR",
 		Short: "Print one verified price",
@@ -46,43 +77,39 @@ func newPriceCommand() *cobra.Command {
 			"  oracle price BTC-USD --at 2027-01-08T09:30:00Z --url http://127.0.0.1:8080 --genesis genesis.json",
 		Args: withUsage(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, args []string) error {
-			ctx, hasRound := command.Context(), command.Flags().Changed("round")
+			options.hasRound, options.hasTime = command.Flags().Changed("round"), command.Flags().Changed("at")
 			var price *client.Price
 			err := reader.runWithClient(func(oracle *client.Client) (err error) {
-				switch {
-				case isLastPriced:
-					price, err = oracle.GetLastPrice(ctx, args[0])
-				case hasRound:
-					price, err = oracle.GetPriceAt(ctx, args[0], round)
-				case command.Flags().Changed("at"):
-					price, err = oracle.GetPriceAtTime(ctx, args[0], at.Time)
-				default:
-					price, err = oracle.GetPrice(ctx, args[0])
-				}
-				if err == nil && !hasRound && !command.Flags().Changed("at") {
+				price, err = options.readPrice(command.Context(), oracle, args[0])
+				if err == nil && !options.hasRound && !options.hasTime {
 					reader.checkAge = func() error { return checkPriceAge(reader.options.Genesis, price) }
 				}
 				return err
 			})
-			output := newPriceOutput(price, err, hasRound)
+			output := newPriceOutput(price, err, options.hasRound)
 			if isJSON {
 				return printJSON(command.OutOrStdout(), output, err)
 			}
+			if output.pairOutput != nil && output.Status == schema.StatusNoPrice && output.Bounds != (client.Bounds{}) {
+				err = fmt.Errorf("%w%s", err, formatBounds(output.Bounds))
+			}
 			if output.pairOutput != nil && output.Status == schema.StatusPriced {
-				_, writeErr := fmt.Fprintf(command.OutOrStdout(), "%s  weight %d/%d  %s\n", formatResult(output.pairOutput),
-					output.CountedWeight, output.TotalWeight,
-					formatRound(output.Round, output.TimestampMs, errors.Is(err, client.ErrStale)))
+				_, writeErr := fmt.Fprintf(command.OutOrStdout(), "%s%s  %s%s\n", formatPrice(output.pairOutput), output.formatWeight(),
+					formatRound(output.Round, output.TimestampMs, errors.Is(err, client.ErrStale)), formatBounds(output.Bounds))
 				return errors.Join(err, writeErr)
 			}
 			return err
 		},
 	}
 	reader.register(command)
-	command.Flags().Var((*decimalFlag)(&round), "round", "a past round instead of the latest")
-	command.Flags().Var(&at, "at", "the newest round at this time, such as 2027-01-08T09:30:00Z")
-	command.Flags().BoolVar(&isLastPriced, "last-priced", false, "if the pair is no_price or delisted, print its newest price")
+	command.Flags().Var((*decimalFlag)(&options.round), "round", "a past round instead of the latest")
+	command.Flags().Var(&options.at, "at", "the newest round at this time, such as 2027-01-08T09:30:00Z")
+	command.Flags().BoolVar(&options.isLastPriced, "last-priced", false, "if the pair is no_price or delisted, print its newest price")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, also for an error")
 	command.MarkFlagsMutuallyExclusive("round", "at", "last-priced")
+	options.limits.registerFlags(command)
+	command.MarkFlagsMutuallyExclusive("last-priced", "tolerance-bps")
+	command.MarkFlagsMutuallyExclusive("last-priced", "max-evidence-age")
 	return command
 }
 
@@ -116,38 +143,12 @@ func newPriceOutput(price *client.Price, err error, hasRound bool) (output price
 	return output
 }
 
-// newPairOutput takes a price, or the reason that there is none.
-func newPairOutput(pair string, price *client.Price, reason error) *pairOutput {
-	if reason != nil {
-		return &pairOutput{Pair: pair, Status: classifyReadError(reason)}
+func (o *priceOutput) formatWeight() (text string) {
+	if o.CountedWeight > 0 {
+		text = fmt.Sprintf("  weight %d", o.CountedWeight)
 	}
-	return &pairOutput{pair, schema.StatusPriced, price.Value, price.Low, price.High, price.CountedWeight}
-}
-
-func getPairOutput(snapshot *client.Snapshot, pair string) *pairOutput {
-	price, reason := snapshot.GetHistoricalPrice(pair)
-	return newPairOutput(pair, price, reason)
-}
-
-func formatResult(result *pairOutput) string {
-	if result.Status != schema.StatusPriced {
-		return result.Pair + " " + result.Status
-	}
-	return fmt.Sprintf("%s %s  low %s  high %s", result.Pair, result.Price, result.Low, result.High)
-}
-
-func formatRound(round uint64, timestampMs int64, isStale bool) string {
-	text := fmt.Sprintf("round %d  %s", round, formatTimestamp(timestampMs))
-	if isStale {
-		text += "  STALE"
+	if o.CountedWeight > 0 && o.TotalWeight > 0 {
+		text += fmt.Sprintf("/%d", o.TotalWeight)
 	}
 	return text
-}
-
-// formatSkippedRounds returns a line about the rounds between previousRound and round, or "".
-func formatSkippedRounds(previousRound, round uint64) string {
-	if round <= previousRound+1 {
-		return ""
-	}
-	return fmt.Sprintf("rounds %d to %d skipped\n", previousRound+1, round-1)
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,8 +26,6 @@ type readerFlags struct {
 	pendingClose <-chan error
 	// checkAge is set by a command that has read a fresh latest value, and fails once that is stale.
 	checkAge func() error
-	// getContext returns the command's context, which a signal ends.
-	getContext func() context.Context
 }
 
 // newReaderCommands returns the commands that read from nodes.
@@ -39,7 +36,11 @@ func newReaderCommands() []*cobra.Command {
 
 func (f *readerFlags) register(command *cobra.Command) {
 	f.options.OnCheckpointError = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "oracle: warning:", err) }
-	f.getContext = command.Context
+	f.options.OnTruncation = func(truncation *client.TruncatedError) {
+		fmt.Fprintf(command.ErrOrStderr(),
+			"oracle: warning: %v; review what relied on the lost rounds, and then run `oracle checkpoint --acknowledge-truncation %d`\n",
+			truncation, truncation.Restart)
+	}
 	command.PreRun = makeOutputInterruptible
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error { return f.finishClose(run(command, args)) }
@@ -87,9 +88,6 @@ func (f *readerFlags) runWithClient(run func(*client.Client) error) (err error) 
 		return err
 	}
 	err = run(oracle)
-	if !errors.Is(err, client.ErrFork) {
-		err = errors.Join(err, oracle.CompleteForkChecks(f.getContext()))
-	}
 	return f.recheckAge(errors.Join(err, f.closeClient(oracle)))
 }
 
@@ -99,6 +97,7 @@ type readError struct {
 	// Trusted and Conflicting prove a fork.
 	Trusted     *chain.CertifiedHeader `json:"trusted,omitempty"`
 	Conflicting *chain.CertifiedHeader `json:"conflicting,omitempty"`
+	Truncation  *client.TruncatedError `json:"truncation,omitempty"`
 }
 
 // newReadError passes nil through.
@@ -110,6 +109,10 @@ func newReadError(err error) *readError {
 	if skipped, ok := errors.AsType[*client.SkippedError](err); ok {
 		output.NextRound = skipped.NextRound
 	}
+	if unknown, ok := errors.AsType[*client.UnknownError](err); ok {
+		output.NextRound = unknown.NextRound
+	}
+	output.Truncation, _ = errors.AsType[*client.TruncatedError](err)
 	if fork, ok := errors.AsType[*client.ForkError](err); ok {
 		output.Trusted, output.Conflicting = &fork.Trusted, &fork.Conflicting
 	}
@@ -125,6 +128,7 @@ func classifyReadError(err error) string {
 		{client.ErrFork, schema.CodeFork}, {client.ErrCheckpointExpired, "checkpoint_expired"}, {client.ErrFuture, "future"},
 		{client.ErrStale, schema.CodeStale}, {client.ErrNoPrice, schema.StatusNoPrice}, {client.ErrSkipped, schema.CodeSkipped},
 		{client.ErrIncomplete, "incomplete"}, {client.ErrBeforeFirstRound, schema.CodeBeforeFirstRound},
+		{client.ErrTruncated, "truncated"}, {client.ErrUnknown, schema.CodeUnknown}, {client.ErrUnsupportedFormat, "unsupported_format"},
 		{client.ErrDelisted, schema.CodeDelisted}, {client.ErrNotListed, schema.CodeUnknownPair}, {client.ErrUnverifiable, "unverifiable"},
 		{client.ErrNotPublished, schema.CodeNotPublished}, {client.ErrPruned, schema.CodePruned},
 		{client.ErrUnavailable, schema.CodeUnavailable},

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,18 +18,23 @@ import (
 
 // watchOutput is one line of oracle watch --json.
 type watchOutput struct {
-	Round         uint64        `json:"round"`
-	PreviousRound uint64        `json:"previous_round"`
-	Hash          chain.Hash    `json:"hash"`
-	TimestampMs   int64         `json:"timestamp_ms"`
-	Stale         bool          `json:"stale"`
-	Prices        []*pairOutput `json:"prices"`
+	Round         uint64 `json:"round"`
+	PreviousRound uint64 `json:"previous_round"`
+	// Incarnation is the round number of the newest restart. The rounds since the previous line are unknown below it.
+	Incarnation uint64        `json:"incarnation,omitzero"`
+	Hash        chain.Hash    `json:"hash"`
+	TimestampMs int64         `json:"timestamp_ms"`
+	Stale       bool          `json:"stale"`
+	Prices      []*pairOutput `json:"prices"`
 }
 
 type watchOptions struct {
 	pairs       []string
 	from, count uint64
 	isJSON      bool
+	limits      priceLimits
+	// printedRound is that of the last line, or 0.
+	printedRound uint64
 }
 
 func newWatchCommand() *cobra.Command {
@@ -57,6 +63,7 @@ func newWatchCommand() *cobra.Command {
 		},
 	}
 	reader.register(command)
+	options.limits.registerFlags(command)
 	command.Flags().Var((*decimalFlag)(&options.from), "from", "the first round (default: the latest)")
 	command.Flags().Var((*decimalFlag)(&options.count), "count", "stop after this many rounds (default: never)")
 	command.Flags().BoolVar(&options.isJSON, "json", false, "print one JSON object per line")
@@ -81,12 +88,8 @@ func (o *watchOptions) watchRounds(ctx context.Context, oracle *client.Client, o
 		} else if snapshot == nil {
 			return err
 		}
-		for _, pair := range o.pairs {
-			if index > 0 || snapshot.Committee.FindPair(pair) >= 0 {
-				continue
-			}
-			// Unlike the snapshot, the client searches for a delisting.
-			if _, err := oracle.GetPriceAt(ctx, pair, snapshot.Header.Round); o.from == 0 {
+		if index == 0 {
+			if err := o.checkPairs(ctx, oracle, snapshot); err != nil && o.from == 0 {
 				return err
 			}
 		}
@@ -97,6 +100,26 @@ func (o *watchOptions) watchRounds(ctx context.Context, oracle *client.Client, o
 	return nil
 }
 
+// checkPairs fails if a pair has never been listed, which suggests a typing error, or if every pair is delisted.
+func (o *watchOptions) checkPairs(ctx context.Context, oracle *client.Client, snapshot *client.Snapshot) error {
+	var delistings []error
+	for _, pair := range o.pairs {
+		if snapshot.Committee.FindPair(pair) >= 0 {
+			continue
+		}
+		// Unlike the snapshot, the client waits for the delistings of format 1.
+		_, err := oracle.GetPriceAt(ctx, pair, snapshot.Header.Round)
+		if !errors.Is(err, client.ErrDelisted) {
+			return err
+		}
+		delistings = append(delistings, err)
+	}
+	if len(delistings) < len(o.pairs) {
+		return nil
+	}
+	return errors.Join(delistings...)
+}
+
 func (o *watchOptions) printRound(output io.Writer, snapshot *client.Snapshot, isStale bool) error {
 	header, pairs := &snapshot.Header, o.pairs
 	if pairs == nil {
@@ -104,18 +127,20 @@ func (o *watchOptions) printRound(output io.Writer, snapshot *client.Snapshot, i
 	}
 	results, pricedCount := make([]*pairOutput, len(pairs)), 0
 	for index, pair := range pairs {
-		results[index] = getPairOutput(snapshot, pair)
+		price, reason := o.limits.getPrice(snapshot, pair)
+		results[index] = newPairOutput(pair, price, reason)
 		if results[index].Status == schema.StatusPriced {
 			pricedCount++
 		}
 	}
 	if o.isJSON {
 		return json.NewEncoder(output).Encode(watchOutput{
-			header.Round, header.PreviousRound, header.Hash(), snapshot.TimestampMs(), isStale, results,
+			header.Round, header.PreviousRound, header.Incarnation, header.Hash(), snapshot.TimestampMs(), isStale, results,
 		})
 	}
 	var text strings.Builder
-	text.WriteString(formatSkippedRounds(header.PreviousRound, header.Round))
+	text.WriteString(formatMissingRounds(cmp.Or(o.printedRound, header.PreviousRound), header.Round, header.Incarnation))
+	o.printedRound = header.Round
 	prefix := formatRound(header.Round, snapshot.TimestampMs(), isStale)
 	if o.pairs == nil {
 		fmt.Fprintf(&text, "%s  %d/%d pairs priced  %d/%d members counted\n",

@@ -1,0 +1,142 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
+)
+
+const latestRoundKey = 0
+
+// GetLatestRound returns the newest round, never one older than the client had seen before the
+// call. If no endpoint has a fresh round, a *StaleError carries the newest one.
+func (c *Client) GetLatestRound(ctx context.Context) (*Snapshot, error) {
+	snapshot, err := c.readLatestRound(ctx)
+	if err == nil {
+		err = snapshot.CheckAge()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// getNewestRound returns the number of the newest verified round.
+func (c *Client) getNewestRound() uint64 { return c.trust.GetCheckpoint().Header.Round }
+
+// readLatestRound returns the latest round, whatever its age. All concurrent callers share one
+// request, so the load on the endpoints does not depend on the rate of reads.
+func (c *Client) readLatestRound(ctx context.Context) (*Snapshot, error) {
+	// A halt may have ended between the start of a running request and this call.
+	isFinal := func(snapshot *Snapshot, err error) bool { return err != nil || !c.isStale(&snapshot.Header) }
+	for minRound := c.getNewestRound(); ; {
+		snapshot, err := c.roundReads.ShareOrRepeatFetch(ctx, latestRoundKey, isFinal, c.findCurrentRound)
+		// A request that began before this call may have asked for less.
+		if err != nil || snapshot.Header.Round >= minRound {
+			return snapshot, err
+		}
+	}
+}
+
+// findCurrentRound repeats findLatestRound once if its proofs have taken so long that the network has moved on.
+func (c *Client) findCurrentRound(ctx context.Context) (*Snapshot, error) {
+	startMs := c.now().UnixMilli()
+	snapshot, err := c.findLatestRound(ctx)
+	hasAged := err == nil && !c.genesis.IsStale(snapshot.TimestampMs(), startMs) &&
+		(c.now().UnixMilli()-startMs > c.genesis.MaxPriceAgeMs()/2 || c.genesis.IsStale(snapshot.TimestampMs(), c.now().UnixMilli()))
+	if !hasAged && !errors.Is(err, trust.ErrRetired) {
+		return snapshot, err
+	}
+	if newer, err := c.findLatestRound(ctx); err == nil || !hasAged || errors.Is(err, ErrFork) {
+		return newer, err
+	}
+	return snapshot, nil
+}
+
+// findLatestRound returns the first fresh answer, or else the newest stale one.
+func (c *Client) findLatestRound(ctx context.Context) (*Snapshot, error) {
+	if err := c.trust.CheckRoot(); err != nil {
+		return nil, err
+	}
+	var newest *Snapshot
+	var newestMutex sync.Mutex
+	isFlagged := map[*apiclient.Client]bool{}
+	winner, err := tryEndpoints(ctx, c, failover.LatestRead, func(ctx context.Context, e *apiclient.Client) (*apiclient.Client, error) {
+		snapshot, isFresh, err := c.fetchLatestRound(ctx, e)
+		if err != nil {
+			return nil, err
+		}
+		newestMutex.Lock()
+		defer newestMutex.Unlock()
+		newest, isFlagged[e] = selectNewer(newest, snapshot), !isFresh
+		// A node also flags a current round as stale for a while after its start.
+		if c.isStale(&snapshot.Header) || !isFresh && c.isOverdue(snapshot.Header.Round+1) {
+			return nil, newStaleAnswerError(snapshot)
+		}
+		return e, nil
+	})
+	if answer := newest; err == nil && (isFlagged[winner] || c.isOverdue(answer.Header.Round+1)) {
+		if newest = c.findNewerRound(ctx, winner, answer); isFlagged[winner] && newest != answer {
+			_ = c.pool.ReportFailure(winner, newStaleAnswerError(answer))
+		}
+	}
+	if fork := c.trust.GetFork(); fork != nil || newest == nil {
+		return nil, cmp.Or(fork, err)
+	}
+	c.views.storeSnapshot(newest)
+	return newest, nil
+}
+
+func newStaleAnswerError(answer *Snapshot) error {
+	return failover.MarkBehind(fmt.Errorf("round %d is %w", answer.Header.Round, ErrStale))
+}
+
+func (c *Client) fetchLatestRound(ctx context.Context, e *apiclient.Client) (snapshot *Snapshot, isFresh bool, err error) {
+	root := c.trust.GetCheckpoint()
+	answer, err := e.GetLatestRound(ctx, hasHistoryProofs(root))
+	if err != nil {
+		return nil, false, c.findHiddenFork(ctx, e, err)
+	}
+	if err := c.checkLatestRound(ctx, e, answer.Round, root.Header.Round); err != nil {
+		return nil, false, err
+	}
+	snapshots, err := c.newSource(e).verifyRounds(ctx, []*chain.Round{answer.Round}, answer.Window)
+	if err != nil {
+		return nil, false, err
+	}
+	e.CacheLatestRound(answer)
+	return snapshots[0], !answer.IsFlaggedStale && !c.isStale(&answer.Round.Header), nil
+}
+
+// probeEndpoint reports whether e is fit to be asked first again.
+func (c *Client) probeEndpoint(ctx context.Context, e *apiclient.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
+	defer cancel()
+	start := time.Now()
+	_, isFresh, _ := c.fetchLatestRound(ctx, e)
+	return isFresh && time.Since(start) < c.options.HedgeDelay
+}
+
+// checkLatestRound rejects an unverified latest round that is uncertified or below minRound, with the *ForkError if it proves one.
+func (c *Client) checkLatestRound(ctx context.Context, e *apiclient.Client, round *chain.Round, minRound uint64) error {
+	if !round.IsCertified() {
+		return trust.NewUnverifiableError("latest round %d: %w", round.Header.Round, chain.ErrUncertified)
+	}
+	if round.Header.Round >= minRound {
+		return nil
+	}
+	if fork := c.trust.FindFork(ctx, c.newSource(e), new(chain.NewCertifiedHeader(round))); fork != nil {
+		return fork
+	}
+	// A replay and an endpoint that lags have the same answer.
+	return failover.MarkBehind(trust.NewUnverifiableError("%w: round %d is behind or a replay, expected at least round %d",
+		ErrUnavailable, round.Header.Round, minRound))
+}
