@@ -40,7 +40,7 @@ lab:
 	go run ./cmd/oracle-lab suite scenarios/small-*.toml --parallel 3 --out out/lab
 
 # Upgrades a network of each earlier release in place. Needs those commits in the Git history.
-RELEASES = df30b80 0fe89c5 4f00945
+RELEASES = df30b80 0fe89c5 4f00945 9cdf2d5
 upgrade: $(RELEASES:%=upgrade-from-%)
 
 upgrade-from-%:

@@ -30,7 +30,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Two thirds of the weight or less has answered this node recently.
+          summary: Two thirds of the weight or less has answered this node recently and can vote.
           description: >-
             Needed weight:{{ range printf "oracle_needed_weight{instance=%q}" $labels.instance | query }} {{ .Value }}{{ end }}.
             Missing:{{ range printf "oracle_missing_member_weight{instance=%q}" $labels.instance | query | sortByLabel "member" }} {{ .Labels.member }}{{ end }}.
@@ -155,3 +155,29 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The node holds two certified rounds that contradict each other. Stop the consumers.
+
+      - alert: OracleVoteLogLost
+        # A single lost log is passed within two rounds.
+        expr: oracle_needs_data_loss_acceptance == 1
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: This member has lost its vote log, and no round has followed. Run oracle doctor.
+
+      - alert: OracleHistoryTruncated
+        expr: oracle_last_orphan_round > min_over_time(oracle_last_orphan_round[6h])
+        labels: {severity: critical}
+        annotations:
+          summary: A restart has dropped certified rounds from the chain. /v1/orphans lists them. Tell the consumers.
+
+      - alert: OracleFrequentRestarts
+        expr: changes(oracle_incarnation[1h]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: The committee has repeatedly needed a restart. Find the members that crash, or whose clocks step.
+
+      - alert: OracleLogLinesDropped
+        expr: increase(oracle_log_dropped_lines_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The validator cannot write to its standard error. Check the program or disk that receives it.

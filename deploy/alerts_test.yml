@@ -28,6 +28,14 @@ tests:
       - {series: 'oracle_clock_offset_seconds{instance="bad"}', values: -4x30}
       - {series: 'oracle_damaged_history_runs{instance="good"}', values: 0x30}
       - {series: 'oracle_damaged_history_runs{instance="bad"}', values: 1x30}
+      - {series: 'oracle_needs_data_loss_acceptance{instance="good"}', values: 0x18 1x1 0x10}
+      - {series: 'oracle_needs_data_loss_acceptance{instance="bad"}', values: 1x30}
+      - {series: 'oracle_last_orphan_round{instance="good"}', values: 7x30}
+      - {series: 'oracle_last_orphan_round{instance="bad"}', values: 0x10 7x20}
+      - {series: 'oracle_incarnation{instance="good"}', values: 0x10 20x20}
+      - {series: 'oracle_incarnation{instance="bad"}', values: 0+2x30}
+      - {series: 'oracle_log_dropped_lines_total{instance="good"}', values: 5x30}
+      - {series: 'oracle_log_dropped_lines_total{instance="bad"}', values: 0x10 5x20}
       - {series: 'oracle_forks{instance="good"}', values: 0x30}
       - {series: 'oracle_forks{instance="bad"}', values: 1x30}
       - {series: 'oracle_pair_spare_weight_min_ratio{instance="good"}', values: 0.3x30}
@@ -77,7 +85,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, severity: critical}
             exp_annotations:
-              summary: Two thirds of the weight or less has answered this node recently.
+              summary: Two thirds of the weight or less has answered this node recently and can vote.
               description: "Needed weight: 7. Missing: carol dave."
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
@@ -94,6 +102,10 @@ tests:
           - {labels: '{alertname="OracleSourcesFragile", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleClockOffset", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleHistoryDamaged", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleVoteLogLost", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleHistoryTruncated", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleFrequentRestarts", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleLogLinesDropped", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleFork", instance="bad"}', value: 1}
           - {labels: '{alertname="OraclePairMarginLow", instance="bad"}', value: 1}
           - {labels: '{alertname="OraclePairsUnpriced", instance="bad"}', value: 1}

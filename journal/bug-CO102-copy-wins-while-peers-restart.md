@@ -1,8 +1,10 @@
 # CO102: a refused copy replaces its running original while other members restart
 
-- **State:** partly fixed. A copy of a validator can still replace its original at starting members that lack the original's address or cannot dial it, such as those that were down throughout its move. If they hold over a third of the weight, the original is suspended.
+- **State:** assumption. A key runs in one process at a time. With two, a starting member that cannot dial the original keeps the first that connects, and reports each process to the other.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestReplacementOfAClosedConnectionIsPingedToo`, and the expected failure `TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted` (`internal/p2p`)
+- **Test:** `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestMemberThatMeetsTheCopyFirstKeepsOneProcessAndReportsBoth` (`internal/p2p`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `core/copy_wins_while_peers_restart`: a moved member's old host booted as two of four members restarted. The copy won in 4 of 4 runs with the new host 150 ms away. No evidence was raised.
 

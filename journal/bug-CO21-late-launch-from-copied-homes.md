@@ -1,8 +1,10 @@
 # CO21: a late launch from copied homes halts
 
-- **State:** no fix possible. If a third of the homes are copies that first start after round 1 was due, the launch needs an override at round 0.
+- **State:** fixed. A copied home launches at any time. If it is an old backup, the fence keeps it out of every earlier round.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog` (`internal/home`)
+- **Test:** `TestHomeThatIsFirstCopiedAfterTheLaunchTimeKeepsItsLog` (`internal/home`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it shows.** `core/late_launch_after_copy_halts`: the copied members report lost votes. 4f00945 launched.
 

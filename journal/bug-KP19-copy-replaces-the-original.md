@@ -1,8 +1,10 @@
 # KP19: a copy of a validator replaces a paused or partitioned original
 
-- **State:** open. If two processes run with one key and cannot reach the same peers, both can sign, and the member counts as faulty.
+- **State:** assumption. A key runs in one process at a time. A member with two counts as faulty, because a copy cannot tell a partitioned original from a stopped one.
 - **Found by:** a review of the journal and the manual (a model)
-- **Test:** `TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit` (`internal/protocol/replica`)
+- **Test:** `TestCopyOfARunningValidatorNeverSigns` (`test/operations`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it shows.** The original commits on one side of a partition, and a copy of its home on the other. When the partition ends, the peers hold evidence.
 

@@ -1,8 +1,10 @@
 # OP102: the home that a host move leaves behind counts as intact
 
-- **State:** partly fixed. The documented move now deletes that log. If a third of the weight omits the step and starts the old hosts again, the chain can fork, as in [KP3](bug-KP3-old-copy-of-the-log.md).
+- **State:** fixed. The home on the old host is an old log, which is fenced like any other.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestKnownOldLogsThatLookCurrentForkTheChain` (`internal/protocol/replica`)
+- **Test:** `TestSnapshotsOfAllHomesMakeTheLaterRoundsUnknown` (`test`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `operator/moved_original_forks_at_once`: three of four members moved as documented, lost the new hosts, and started the old ones while the fourth was paused for 6 s. Homes that had never run forked too.
 

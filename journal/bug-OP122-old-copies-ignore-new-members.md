@@ -1,8 +1,10 @@
 # OP122: old copies did not wait for members that joined later
 
-- **State:** partly fixed. Copies from before a change was pending can fork the chain if only its new members have the later rounds.
+- **State:** assumption. If a third of the weight is rolled back across a completed handover, some reachable member must know of it. Otherwise the run equals a power failure before the handover, and both committees publish.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestOldLogsWaitForThePendingMembers`, `TestHostMoveDuringAPendingChangeResumesWithTheJoiners`, `TestKnownOldLogsFromBeforeAChangeIgnoreItsMembers` (`internal/protocol/replica`)
+- **Test:** `TestForkRaisesTheAlarmAndIsResolved`, `TestSnapshotsOfAllHomesLoseNoRoundOfTheGateway` (`test/operations`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `votes/old_copies_ignore_new_members`: all four homes were restored from copies taken while a fifth member was pending. They forked at once while it was stopped.
 

@@ -1,8 +1,10 @@
 # OP131: the declaration of a move survived a clean stop
 
-- **State:** partly fixed. A copy inherits the declaration of a move that has not resumed yet, if its file system has no birth times, or if its files were created within 2 s of that declaration and without their times.
+- **State:** fixed. A move needs no declaration.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove`, `TestCopyWithoutFileTimesInheritsNoDeclaration`, and the expected failure `TestKnownCopyInTheSecondOfADeclarationInheritsIt` (`internal/store/wal`)
+- **Test:** `TestAQuorumMovesAfterACrashWhileTheOtherMemberIsDown` (`test/operations`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `votes/move_declaration_survives_stop`: three running members declared a move that was confirmed already. Copies from their next stop, restored with `cp -r`, forked after 20 s.
 

@@ -1,8 +1,10 @@
 # OP135: an upgrade after the first round of a late launch counts as an old backup
 
-- **State:** open. If a third of the weight upgrades from 4f00945 with no round that was due after its first start, rounds wait for every member, or for a declared move.
+- **State:** fixed. No log counts as a backup, so an upgrade waits only for a quorum.
 - **Found by:** an independent tester (a model)
-- **Test:** the expected failure `TestKnownUpgradeAfterALateFirstStartIsAPossibleBackup` (`internal/store/wal`)
+- **Test:** `TestUpgradeWithAQuorumThatNeedsAValidatorFromACheckpoint` (`test/operations`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `votes/upgrade_after_first_late_round_waits`: three members upgraded in place from 4f00945 after one round, and waited without a timeout for the fourth.
 

@@ -1,8 +1,10 @@
 # OP14: two halts after an override
 
-- **State:** partly fixed. If a silent member returns while the overridden members finalize a new seal, and their votes are then delayed for two periods, the chain can still halt; `wait_reason` says so, and the manual has the remedy.
+- **State:** fixed. The override is deleted. A restart abandons the interrupted round, so late votes for it have no effect.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestPausedMemberNeitherForksNorHaltsAnOverride` (`internal/protocol/replica`), `TestOldSealThatArrivesDuringTheFinalizationOfANewOneIsDeferred` (`internal/protocol/replica`), `TestOldSealIsTakenIfNoMemberFinalizesTheNewOneInTime` (`internal/protocol/replica`), `TestKnownOldSealHaltsTheChainIfTheFinalizationOfANewOneIsDelayed` (`internal/protocol/replica`)
+- **Test:** `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` (`test`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `operator/late_answer_undoes_override`: an answer for the price height marked the votes lost again. In a variant the members split over two seals, silently.
 

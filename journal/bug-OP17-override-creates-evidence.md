@@ -1,8 +1,10 @@
 # OP17: a recovery left evidence against honest members
 
-- **State:** partly fixed. A member that is silent for two periods and returns during the overridden round can still report evidence against the overridden ones.
+- **State:** fixed. A member that has lost its log never signs the interrupted round again, so it leaves no evidence.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestRepeatedConflictDoesNotExcludeAPardonedMemberAgain` (`internal/protocol/consensus`), `TestKnownMemberThatReturnsDuringTheOverriddenRoundReportsEvidence` (`internal/protocol/replica`)
+- **Test:** `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` (`test`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `operator/override_creates_evidence`: `/v1/evidence` held two commits of the restored member.
 

@@ -1,8 +1,10 @@
 # OP201: an override never resumed beside a member with an overdue round
 
-- **State:** partly fixed. If a returned member holds a certificate of a lost round, and no member holds its block, the override halts until every validator's `data/wal/` is moved away and a quorum overrides again.
+- **State:** fixed. The override and overdue rounds are deleted. A restart needs no block that its members lack.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestOverrideCompletesTheOverdueRoundOfAReturnedMember`, and the expected failure `TestKnownCertificateOfALostBlockHaltsAnOverride` (`internal/protocol/replica`)
+- **Test:** `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` (`test`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `override_beside_overdue_round`: one of four members hung while the others certified a round and lost their disks. It then decided that round from its sockets, and waited for a confirmation. The overridden members stayed at its price height.
 If they were a quorum, they replaced the served round instead (`TestOverriddenQuorumKeepsTheOverdueRoundOfAReturnedMember`).

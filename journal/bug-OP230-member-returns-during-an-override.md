@@ -1,8 +1,10 @@
 # OP230: a member that returned late in an override's wait halted the chain, or lost its round
 
-- **State:** partly fixed. If the only holder of a lost round supplies its block just after an override's wait, that round is replaced, or the decisions split and the network halts until the other members move `data/wal/` away and override again.
+- **State:** fixed. The override is deleted. A restart decides one base, whenever a member returns.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestOverrideKeepsTheRoundOfAMemberThatReturnsDuringItsWait`, and the expected failure `TestKnownBlockAfterTheWaitOfAnOverrideSplitsTheDecisions` (`internal/protocol/replica`)
+- **Test:** `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` (`test`), `TestIntactMembersKeepTheRoundsThatAQuorumOfSnapshotsHasTruncated` (`test`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `member_returns_during_override`: three of four members lost a served round and overrode. The fourth returned with it 17 s into their wait of 20 s, and they replaced it. At 12.2 s, two members decided each block, and all four halted.
 

@@ -1,8 +1,10 @@
 # OP233: a replayed certificate of a dropped branch halts the chain
 
-- **State:** open. If an override drops more than one round, a member that later sends a seal certificate of those rounds halts the chain at that height. To resume, stop that member, move every validator's `data/wal/` away, and override a quorum.
+- **State:** fixed. Every signature binds its incarnation, so a certificate of a dropped branch has no effect.
 - **Found by:** an independent tester (a model), as a lead. It was shown only in virtual time.
-- **Test:** the expected failure `TestKnownReplayedCertificateOfADroppedBranchHaltsTheChain` (`internal/protocol/replica`)
+- **Test:** `TestIntactMembersKeepTheRoundsThatAQuorumOfSnapshotsHasTruncated` (`test`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** Three of four members lost two rounds, overrode, and published one. The fourth sent the finalization of the second dropped seal to one member, and no further round was stored.
 

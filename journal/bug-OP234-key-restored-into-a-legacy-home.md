@@ -1,8 +1,10 @@
 # OP234: a key that was restored into a used home of 4f00945 adopted its log
 
-- **State:** partly fixed. A key that is restored into another key's home of 4f00945 takes that log for its own, if that release stores a further round, if the key file keeps its old birth and modification times, or without birth times. On a quorum, with the holders of later rounds silent, that can fork the chain. Delete `data/wal/` when you replace a key.
+- **State:** fixed. A log that names no key is at worst an old one, which is fenced like any other.
 - **Found by:** an independent tester (a model), as a lead. The tests show the log's classification; the fork was not run.
-- **Test:** `TestLegacyLogWithALaterKeyFileIsAPossibleBackup`, and the expected failure `TestKnownKeyWithOldFileTimesAdoptsALegacyLog` (`internal/home`)
+- **Test:** `TestSnapshotsOfAllHomesMakeTheLaterRoundsUnknown` (`test`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** After a replacement of `key.json`, a used log without an identity file counted as that of an upgrade. Such members wait only two periods (at least 20 s) for a silent one.
 

@@ -1,8 +1,10 @@
 # OP235: an override drops a round that only a paused member's sockets hold
 
-- **State:** open. If a served round survives only as unread messages of a paused member, that member can answer an override without it, and the round is dropped.
+- **State:** assumption. After an accepted loss, a round stays in the chain only if a responding member or a restore supplies it. Otherwise it is `unknown`, and never gets another value.
 - **Found by:** an independent tester (a model)
-- **Test:** the expected failure `TestKnownAnswerWithoutQueuedVotesLetsAnOverrideDropTheirRound` (`internal/protocol/replica`)
+- **Test:** `TestAcceptedLossOfTheNewestRoundMakesItAnOrphan` (`test/operations`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `member_returns_during_override`, at a period of 30 s and with a pause of over 2 minutes: the wait ended 0.1 s after the member's return, and the served round became `skipped`.
 It showed twice before the fix of [OP230](bug-OP230-member-returns-during-an-override.md), and in the one run after it.

@@ -1,8 +1,10 @@
 # OP251: an upgrade that rewrites `key.json` halts while a member is silent
 
-- **State:** open. If a third of the weight upgrades from 4f00945 at once, and rewrites `key.json` after its newest round, those members wait for every other one. Declare a move on them to resume.
+- **State:** fixed. The times of `key.json` no longer matter.
 - **Found by:** an independent tester (a model)
-- **Test:** the expected failure `TestKnownUpgradeWithRewrittenKeyFilesHaltsBesideASilentMember` (`internal/protocol/replica`). `TestLegacyLogWithALaterKeyFileIsAPossibleBackup` (`internal/home`) shows the log's classification.
+- **Test:** `TestAQuorumMovesAfterACrashWhileTheOtherMemberIsDown` (`test/operations`), `TestUpgradeWithAQuorumThatNeedsAValidatorFromACheckpoint` (`test/operations`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it shows.** `upgrade_with_rewritten_key`: one of four members was down, and two upgraded with `key.json` rewritten to the same bytes. The chain halted in 2 of 2 runs, and resumed 20 s after a declaration. `wait_reason` names an old backup, not the key file.
 

@@ -1,8 +1,10 @@
 # OP43: an override of a handover round gives one round, and the network halts again
 
-- **State:** partly fixed. If the overridden round is a handover, new members that lost their votes may need a second override: if its reveals had begun, or if they start only as the override's wait ends or later.
+- **State:** fixed. The override is deleted. A restart continues above every lost vote, so new members need no second step.
 - **Found by:** an independent tester (a model). Its script was lost, and the case was written again.
-- **Test:** `TestOverrideOfAHandoverRoundWaitsForTheJoiners`, `TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered`, `TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownMembersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownOverrideOfASealedHandoverHaltsTheJoiners`, `TestPendingCommitteeDoesNotProlongAnOverrideAtAPriceHeight` (`internal/protocol/replica`), `TestOverrideWaitsForPendingMembersThatCanCountItsAnswer` (`internal/protocol/recovery`)
+- **Test:** `TestDiskFaultsAroundHandoversContradictNoAnswer` (`test`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** A bare quorum publishes the handover, and the joiners wait with lost votes.
 

@@ -1,8 +1,10 @@
 # OP73: a late first start after an upgrade or a `chown` ends in the override
 
-- **State:** no fix possible. It is a case of [CO21](bug-CO21-late-launch-from-copied-homes.md).
+- **State:** fixed. The unused log of any release is intact, whenever it first starts.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog`, `TestKnownLateFirstStartOfALegacyHomeLosesItsLog` (`internal/home`)
+- **Test:** `TestInitialLogOfTheFirstReleasesIsIntactAfterTheLaunchTime` (`internal/home`), `TestUpgradeOfHomesThatHaveNeverRun` (`test/operations`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it shows.** `votes/late_launch_loses_unused_log`: unused homes of 4f00945, or copied ones, first start after round 1 was due, and wait with lost votes.
 

@@ -1,8 +1,10 @@
 # OP75, OP80: a host move onto a used home lost the current log
 
-- **State:** partly fixed. The log is still lost if the destination's log was opened after the moved one was created or last moved, or if the source has no birth times. The manual now says to copy into an empty directory.
+- **State:** fixed. A complete copy of a log is intact, whatever it overwrites.
 - **Found by:** two independent testers (models). The first called it OP74, which was taken.
-- **Test:** `TestOnlyALaterClosedLogCanBeCopiedOverAnotherLog`, `TestKnownMoveOverALogThatWasOpenedLaterLosesTheLog` (`internal/store/wal`)
+- **Test:** `TestCopyOverAnotherLogIsIntactOnlyIfItIsComplete` (`internal/store/wal`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `votes/move_back_loses_current_log` and `recovery/move_onto_used_host_loses_log`: validators failed over from a backup, stopped cleanly, and copied their homes back with `cp -a`.
 The network halted with "an old copy of the log was written over a later one".

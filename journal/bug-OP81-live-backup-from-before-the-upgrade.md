@@ -1,8 +1,10 @@
 # OP81: a live backup from before the upgrade counted as an original
 
-- **State:** partly fixed. Such a log now waits for every member, but is not lost. On a third of the weight it can still fork the chain if no member known to the copy has the later rounds, or if it is restored in place or on a file system without birth times, as in [KP3](bug-KP3-old-copy-of-the-log.md).
+- **State:** fixed. An old log is fenced like any other, so it can truncate history and cannot give a round two values.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestOnlyAnUndeclaredCopyIsAPossibleBackup`, `TestLogOfAReleaseWithoutTheIdentityFileIsIntactAndUnconfirmedIfUsed`, `TestKnownCopyOfAnOpenLogOfAnEarlierReleaseIsNotLost` (`internal/store/wal`)
+- **Test:** `TestSnapshotsOfAllHomesMakeTheLaterRoundsUnknown` (`test`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `recovery/live_backup_from_before_upgrade_forks`: three of four homes were restored from copies taken under 4f00945, and forked within the 6 s for which the intact member was paused.
 

@@ -1,8 +1,10 @@
 # OP82: a command that opened the store before the launch defeated the fix of CO9
 
-- **State:** partly fixed. The unused log of an earlier release's `init` still does not follow `storage.data_directory`: move `data/` there before the first start.
+- **State:** fixed. The unused log of every release follows `storage.data_directory`.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestInitialLogMovesAfterACommandHasOpenedTheDefaultStore`, `TestInitialLogStaysIfTheDataDirectoryLinksToTheDefaultOne`, `TestKnownUnusedLegacyLogDoesNotMoveToTheConfiguredDataDirectory` (`internal/home`)
+- **Test:** `TestInitialLogOfTheFirstReleasesIsIntactAfterTheLaunchTime` (`internal/home`)
+
+The notes below predate [the fence](recovery-without-forensics.md).
 
 **How it showed.** `recovery/data_directory_before_launch_halts`: two of four members ran `override-lost-votes` without a confirmation, and then set `storage.data_directory`. The launch halted with lost votes.
 

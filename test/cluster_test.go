@@ -1,4 +1,4 @@
-// Package test runs the oracle binary as separate processes, and observes them only through the SDK.
+// Package test runs the oracle binary as separate processes, and observes them only as clients and operators do.
 package test
 
 import (
@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	_ "github.com/pico-markets/oracle/internal/cli" // A change of the binary must invalidate cached test results.
 	"github.com/pico-markets/oracle/internal/devnet"
@@ -26,6 +26,7 @@ import (
 const (
 	pairCount    = 20
 	period       = 500 * time.Millisecond
+	maxClockSkew = time.Second
 	testTimeout  = 90 * time.Second
 	pollInterval = 50 * time.Millisecond
 )
@@ -61,8 +62,7 @@ type cluster struct {
 	processes  []*devnet.Process
 	// sparePort is reserved and unused.
 	sparePort int
-	// hashes holds every round that any node has served.
-	hashes map[uint64]chain.Hash
+	recorder  *recorder
 }
 
 // newCluster starts no node.
@@ -84,10 +84,10 @@ func newCluster(t *testing.T, memberCount, standbyCount int) *cluster {
 	require.NoError(t, err)
 	t.Cleanup(reservation.Release)
 	devnet.AssignPorts(nodes, reservation.Ports[1:])
-	c := &cluster{t: t, processes: make([]*devnet.Process, len(nodes)), sparePort: reservation.Ports[0], hashes: map[uint64]chain.Hash{}}
+	c := &cluster{t: t, processes: make([]*devnet.Process, len(nodes)), sparePort: reservation.Ports[0]}
 	c.Network, err = devnet.Generate(t.TempDir(), &devnet.Spec{
 		GenesisTimeMs: time.Now().UnixMilli(), Period: period, EpochRounds: 4, Pairs: market.Pairs(pairCount),
-		Nodes: nodes, AddressSequence: 1,
+		MaxClockSkew: maxClockSkew, Nodes: nodes, AddressSequence: 1,
 		NewCommand: func(node devnet.Node) []string { return []string{executable, "node", "--home", node.HomeDirectory} },
 		Configure:  func(id int, config *home.Config) { config.Feed = marketConfig.FeedConfig(marketServer.URL, id) },
 	})
@@ -102,6 +102,7 @@ func newCluster(t *testing.T, memberCount, standbyCount int) *cluster {
 			}
 		}
 	})
+	c.startRecorder()
 	return c
 }
 
@@ -119,20 +120,37 @@ func (c *cluster) signal(signal syscall.Signal, ids ...int) {
 	}
 }
 
-func (c *cluster) kill(ids ...int) {
-	c.signal(syscall.SIGKILL, ids...)
+func (c *cluster) kill(ids ...int) { c.terminateWith(syscall.SIGKILL, ids) }
+
+func (c *cluster) stop(ids ...int) { c.terminateWith(syscall.SIGTERM, ids) }
+
+func (c *cluster) terminateWith(signal syscall.Signal, ids []int) {
+	c.signal(signal, ids...)
 	for _, id := range ids {
 		<-c.processes[id].Done()
 	}
 }
 
+// runCommand runs the oracle binary on the home of node id.
+func (c *cluster) runCommand(id int, arguments ...string) (string, error) {
+	arguments = append(arguments, "--home", c.Manifest.Nodes[id].HomeDirectory)
+	output, err := exec.CommandContext(c.t.Context(), executable, arguments...).CombinedOutput()
+	return string(output), err
+}
+
+func (c *cluster) getNextRound() uint64 { return c.Genesis.RoundAt(time.Now().UnixMilli()) + 1 }
+
 func (c *cluster) removeDataDirectory(id int) {
 	require.NoError(c.t, os.RemoveAll(c.Manifest.Nodes[id].DataDirectory))
 }
 
-// newClient trusts only the genesis, and reads only node id.
-func (c *cluster) newClient(id int) *client.Client {
-	reader, err := client.New(client.Options{Genesis: c.Genesis, Endpoints: []string{c.Manifest.Nodes[id].APIURL}})
+// newClient trusts only the genesis, and reads only the nodes ids.
+func (c *cluster) newClient(ids ...int) *client.Client {
+	options := client.Options{Genesis: c.Genesis}
+	for _, id := range ids {
+		options.Endpoints = append(options.Endpoints, c.Manifest.Nodes[id].APIURL)
+	}
+	reader, err := client.New(options)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { assert.NoError(c.t, reader.Close()) })
 	return reader
@@ -151,11 +169,13 @@ func (c *cluster) readUntil(id int, description string, isLast func(*client.Snap
 		require.NoError(c.t, err, "node %d is at round %d and lacks %s", id, parent.Round, description)
 		for _, snapshot := range snapshots {
 			header := &snapshot.Header
-			require.NoError(c.t, header.CheckParent(parent))
-			if known, isKnown := c.hashes[header.Round]; isKnown {
-				require.Equal(c.t, known, header.Hash(), "round %d of node %d", header.Round, id)
+			require.Greater(c.t, header.Round, parent.Round)
+			// A subscription omits the base of a restart if that has no certificate.
+			if !header.FollowsRestart() {
+				require.NoError(c.t, header.CheckParent(parent))
 			}
-			if c.hashes[header.Round], parent = header.Hash(), header; isLast(snapshot) {
+			c.recorder.checkHeader(c.Manifest.Nodes[id].APIURL, header)
+			if parent = header; isLast(snapshot) {
 				return snapshot
 			}
 		}
@@ -165,7 +185,7 @@ func (c *cluster) readUntil(id int, description string, isLast func(*client.Snap
 // requireProgress waits until each of ids serves a priced round that is sampled from now on and counts all of them.
 func (c *cluster) requireProgress(ids ...int) (latest *client.Snapshot) {
 	c.t.Helper()
-	firstRound := c.Genesis.RoundAt(time.Now().UnixMilli()) + 1
+	firstRound := c.getNextRound()
 	for _, id := range ids {
 		latest = c.readUntil(id, fmt.Sprint("a new priced round that counts ", ids), func(snapshot *client.Snapshot) bool {
 			for _, counted := range ids {
@@ -182,11 +202,27 @@ func (c *cluster) requireProgress(ids ...int) (latest *client.Snapshot) {
 // waitForState also waits until an active member votes, which it does not just after a loss of its log.
 func (c *cluster) waitForState(id int, state string) {
 	c.t.Helper()
+	c.waitForStatus(id, "the state "+state, func(status *client.Status) bool {
+		return status.State == state && (state != "active" || status.WaitReason == "")
+	})
+}
+
+func (c *cluster) waitForStatus(id int, description string, isExpected func(*client.Status) bool) {
+	c.t.Helper()
 	reader := c.newClient(id)
-	require.Eventually(c.t, func() bool {
+	require.EventuallyWithT(c.t, func(collect *assert.CollectT) {
 		status, err := reader.GetStatus(c.t.Context())
-		return err == nil && status.State == state && (state != "active" || status.WaitReason == "")
-	}, testTimeout, pollInterval, "node %d does not reach state %s", id, state)
+		require.NoError(collect, err)
+		require.True(collect, isExpected(status), "%+v", status)
+	}, testTimeout, pollInterval, "node %d does not report %s", id, description)
+}
+
+func (c *cluster) requireNoForkAlarm(ids ...int) {
+	for _, id := range ids {
+		status, err := c.newClient(id).GetStatus(c.t.Context())
+		require.NoError(c.t, err)
+		require.Zero(c.t, status.ForkRound, "node %d", id)
+	}
 }
 
 func (c *cluster) requireNoEvidence(ids ...int) {

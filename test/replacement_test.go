@@ -16,6 +16,12 @@ import (
 
 // handOver has the approvers replace previous by the members, and waits until all of those are counted.
 func (c *cluster) handOver(previous *chain.Committee, approverIDs, memberIDs []int) *chain.Committee {
+	next := c.approveMembers(previous, approverIDs, memberIDs)
+	c.requireProgress(memberIDs...)
+	return next
+}
+
+func (c *cluster) approveMembers(previous *chain.Committee, approverIDs, memberIDs []int) *chain.Committee {
 	document := previous.CommitteeDocument
 	document.PreviousHash, document.ExpiryRound, document.Members = previous.Hash(), 10_000, nil
 	for _, id := range memberIDs {
@@ -29,7 +35,6 @@ func (c *cluster) handOver(previous *chain.Committee, approverIDs, memberIDs []i
 		_, err := admin.NewClient(c.Manifest.Nodes[id].HomeDirectory).Approve(c.t.Context(), next)
 		require.NoError(c.t, err)
 	}
-	c.requireProgress(memberIDs...)
 	return next
 }
 

@@ -2,7 +2,6 @@ package test
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os/exec"
 	"syscall"
@@ -14,8 +13,6 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/devnet"
-	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
 )
 
@@ -53,6 +50,32 @@ func TestClusterSurvivesKillsOfAllNodesDuringARound(t *testing.T) {
 	c.start(all...)
 	c.requireProgress(all...)
 	c.requireNoEvidence(all...)
+	require.Empty(t, c.listTruncatedRounds(all...))
+}
+
+func TestPowerLossResumesWithTheFirstRoundThatIsDueAfterTheStart(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
+		for range faultsPerSeed {
+			c.waitForRandomStep(random, 0, c.getNextRound())
+			c.kill(all...)
+			time.Sleep(time.Duration(random.Int64N(int64(2 * period))))
+			quorum := random.Perm(len(all))
+			quorum, late := quorum[:2*len(all)/3+1], quorum[2*len(all)/3+1:]
+			c.start(quorum...)
+			for _, id := range quorum {
+				c.waitForStatus(id, "a connected quorum", func(status *client.Status) bool { return status.NeededWeight == 0 })
+			}
+			// Members begin a round before it is due, by less than half a period.
+			expectedRound := c.Genesis.RoundAt(time.Now().Add(period/2).UnixMilli()) + 1
+			round, code := c.waitForAnswer(quorum[0], expectedRound)
+			require.NotNil(c.t, round, "round %d is %s", expectedRound, code)
+
+			c.start(late...)
+			c.requireProgress(all...)
+			require.Empty(c.t, c.listTruncatedRounds(all...))
+		}
+	})
 }
 
 func TestNodeWithoutAQuorumServesItsLastRoundAsStale(t *testing.T) {
@@ -134,12 +157,7 @@ func TestStandbyReplacesAMemberAndAMemberMovesHosts(t *testing.T) {
 	// The moved node has no disk either, so it knows the newcomer neither by key nor by address.
 	c.kill(1)
 	c.removeDataDirectory(1)
-	directory := c.Manifest.Nodes[1].HomeDirectory
-	config, err := home.ReadConfig(directory)
-	require.NoError(t, err)
-	config.Peer.Listen = fmt.Sprintf("%s:%d", devnet.LoopbackHost, c.sparePort)
-	config.Peer.AdvertisedAddress = config.Peer.Listen
-	require.NoError(t, home.WriteConfig(directory, config))
+	c.moveToSparePort(1)
 	c.start(1)
 	c.requireProgress(1, 2, 3, 4)
 	c.kill(2)

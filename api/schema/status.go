@@ -53,6 +53,24 @@ type Status struct {
 	IsWritingCommittee *bool `json:"is_writing_committee,omitzero"`
 	// ForkRound is the lowest round of an unresolved fork, or 0.
 	ForkRound uint64 `json:"fork_round,omitzero"`
+	// LastOrphanRound is the highest certified round that this node holds and a restart has dropped from the chain, or 0.
+	LastOrphanRound uint64 `json:"last_orphan_round,omitzero"`
+	RestartStatus
+}
+
+// RestartStatus is the part of Status that describes restarts. A gateway sets only Incarnation.
+type RestartStatus struct {
+	// Incarnation is the round of the newest restart, or 0.
+	Incarnation uint64 `json:"incarnation"`
+	// RestartRound is the round of the restart in progress, or 0.
+	RestartRound uint64 `json:"restart_round,omitzero"`
+	// FenceRound is the last round that an earlier process of this key may have signed. IsFenced means that it covers the open one.
+	FenceRound uint64 `json:"fence_round,omitzero"`
+	IsFenced   bool   `json:"is_fenced,omitzero"`
+	// LostThroughRound is the last round in which a lost log may have held votes. It is 0 once the chain has passed it.
+	LostThroughRound uint64 `json:"lost_through_round,omitzero"`
+	// NeedsDataLossAcceptance means that this member takes no part in a restart without `oracle accept-data-loss`.
+	NeedsDataLossAcceptance bool `json:"needs_data_loss_acceptance,omitzero"`
 }
 
 // The values of Status.Role.

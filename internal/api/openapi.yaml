@@ -463,6 +463,13 @@ components:
         is_writing_committee: {type: boolean, description: The write of a committee has not returned. Absent only from a release that reports no unfinished write}
         has_unreadable_rounds: {type: boolean, description: A read error at the node's start hid stored rounds after latest_round}
         fork_round: {type: integer, description: The lowest round of an unresolved fork}
+        last_orphan_round: {type: integer, description: The highest certified round that this node holds and a restart has dropped from the chain}
+        incarnation: {type: integer, description: The round of the newest restart}
+        restart_round: {type: integer, description: The round of the restart in progress}
+        fence_round: {type: integer, description: The last round that an earlier process of this key may have signed}
+        is_fenced: {type: boolean, description: The fence keeps this member from voting in the round in progress}
+        lost_through_round: {type: integer, description: The last round in which a lost log may have held votes}
+        needs_data_loss_acceptance: {type: boolean, description: This member takes no part in a restart without oracle accept-data-loss}
         members:
           type: array
           items:

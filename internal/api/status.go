@@ -33,6 +33,8 @@ type Status struct {
 	WaitReason string
 	// ClockOffset is the local wall clock minus the members' median. It is 0 at a gateway.
 	ClockOffset time.Duration
+	// Restarts is zero at a gateway, whose incarnation is that of its newest round.
+	Restarts schema.RestartStatus
 }
 
 // Description holds what only the node that runs a Server knows about itself and its peers.
@@ -108,6 +110,8 @@ func (s *Server) buildStatus() (*schema.Status, error) {
 		body.UnwrittenRound = incomingRound
 	}
 	body.IsWritingCommittee = new(s.store.IsWritingCommittee())
+	body.RestartStatus, body.LastOrphanRound = status.Restarts, s.store.GetLastOrphanRound()
+	body.Incarnation = max(body.Incarnation, latest.Incarnation)
 	body.HasUnreadableRounds = s.store.HasUnreadableTail()
 	if forks := s.store.Forks(); len(forks) > 0 {
 		body.ForkRound, body.Stale = forks[0].GetRound(), true

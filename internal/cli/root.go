@@ -31,7 +31,7 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(newMarketCommand(), newFeedCommand())
 	root.AddCommand(newDevnetCommand(), newInitCommand(), newRecordCommand(), newGenesisCommand(),
 		newCommitteeCommand(), newDoctorCommand(), newVersionCommand())
-	root.AddCommand(newNodeCommand(), newGatewayCommand(), newRestoreCommand(), newOKToStopCommand())
+	root.AddCommand(newNodeCommand(), newGatewayCommand(), newRestoreCommand(), newAcceptDataLossCommand(), newOKToStopCommand())
 	root.AddCommand(newReaderCommands()...)
 	return root
 }

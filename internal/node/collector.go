@@ -38,6 +38,13 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 	}
 	emitGauge("oracle_not_voting", "1 while this member does not vote; /v1/status has the wait_reason.",
 		convertFlag(status.MemberIndex >= 0 && status.WaitReason != ""))
+	emitGauge("oracle_fence_round", "The last round that an earlier process of this key may have signed.", float64(status.Fence))
+	emitGauge("oracle_fenced_weight", "Weight of the connected members that are fenced in the round in progress, this one included.",
+		float64(status.Committee.SumWeights(status.Fenced)))
+	emitGauge("oracle_lost_through_round", "The last round in which a lost log may have held votes; 0 once the chain has passed it.",
+		float64(status.LostThrough))
+	emitGauge("oracle_needs_data_loss_acceptance", "1 while this member takes no part in a restart without `oracle accept-data-loss`.",
+		convertFlag(status.NeedsDataLossAcceptance))
 	emitGauge("oracle_duplicate_key", "1 if the peers have recently seen a second process with this node's key.",
 		convertFlag(connectivity.duplicateAddress != "" || c.status.isDuplicate()))
 	emitGauge("oracle_total_weight", "Weight of the committee.", float64(totalWeight))

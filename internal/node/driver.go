@@ -110,6 +110,10 @@ func (d *driver) applyInputs(inputs []input) {
 			d.machine.Receive(now, in.peer, in.message)
 		case inputApprovals:
 			d.machine.SetApprovals(in.approvals)
+		case inputDataLossAcceptance:
+			d.logger.Warn("the operator accepts the loss of later rounds", "latest_round", d.store.LatestHeader().Round,
+				"committee", in.committeeHash)
+			d.machine.AcceptDataLoss(in.committeeHash)
 		case inputStatusRequest:
 			d.status.addRequest(in.statusResponse)
 		}

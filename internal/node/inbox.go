@@ -25,6 +25,7 @@ const (
 	inputRoundTrip
 	inputMessage
 	inputApprovals
+	inputDataLossAcceptance
 	inputStatusRequest
 )
 
@@ -35,6 +36,7 @@ type input struct {
 	roundTrip      time.Duration
 	message        *wire.Message
 	approvals      []*chain.Committee
+	committeeHash  chain.Hash
 	statusResponse chan<- replica.Status
 }
 

@@ -130,8 +130,9 @@ func serve(ctx context.Context, h *home.Home, d *driver, peerConfig p2p.Config, 
 	adminServer, err := admin.Open(admin.Options{
 		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store, InspectFeed: d.feed.Inspect,
 		Checkpoint: d.root.Checkpoint, GetReplicaStatus: d.inbox.requestStatus,
-		FindDuplicate: func() string { return monitor.measureConnectivity().duplicateAddress },
-		SetApprovals:  func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
+		FindDuplicate:  func() string { return monitor.measureConnectivity().duplicateAddress },
+		SetApprovals:   func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
+		AcceptDataLoss: func(hash chain.Hash) { d.inbox.put(input{kind: inputDataLossAcceptance, committeeHash: hash}, 0) },
 		PredictStopImpact: func(ctx context.Context, otherNames []string) (*admin.StopImpact, error) {
 			return d.predictStopImpact(ctx, monitor.self, otherNames)
 		},

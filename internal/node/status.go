@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
@@ -113,6 +114,10 @@ func (t *statusTracker) getAPIStatus() api.Status {
 	return api.Status{
 		State: string(current.State), IsRecovered: current.IsRecovered, RefusesLatest: !current.canServeLatest,
 		WaitReason: t.addIsolationReason(current.WaitReason), ClockOffset: current.ClockOffset,
+		Restarts: schema.RestartStatus{
+			Incarnation: current.Incarnation, RestartRound: current.EnteredRestart, FenceRound: current.Fence, IsFenced: current.IsFenced,
+			LostThroughRound: current.LostThrough, NeedsDataLossAcceptance: current.NeedsDataLossAcceptance,
+		},
 	}
 }
 

@@ -93,7 +93,7 @@ func computeStopImpact(
 		return stopping.Has(reveal.Member) || !ready.Has(reveal.Member)
 	})
 	for pair, predicted := range chain.ComputeResults(committee, remaining) {
-		if actual := round.Results[pair]; actual.IsPriced() && !predicted.IsPriced() {
+		if actual := round.Results[pair]; actual.IsPriced() && !predicted.IsPriced() || actual.HasBounds() && !predicted.HasBounds() {
 			impact.LostPairs = append(impact.LostPairs, committee.Pairs[pair])
 		}
 	}

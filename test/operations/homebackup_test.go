@@ -30,9 +30,9 @@ func TestHomeBackupStartsAValidatorWithAPolicySeedsAndALinkedKey(t *testing.T) {
 	}
 	member.runScript(`mv "$ORACLE_HOME/key.json" secret.json && ln -s "$PWD/secret.json" "$ORACLE_HOME/key.json"`)
 
-	member.runBlock("Install", 0)
+	member.runBlock("Back up", 0)
 	member.runScript("rm secret.json && mv home.tar complete.tar")
-	member.expectFailure(getBlock(t, "Install", "sh", 0), "key.json")
+	member.expectFailure(getBlock(t, "Back up", "sh", 0), "key.json")
 	require.NoError(t, os.RemoveAll(member.homeDirectory))
 	member.runScript(`mkdir "$ORACLE_HOME" && tar -xf complete.tar -C "$ORACLE_HOME"`)
 	require.NoDirExists(t, filepath.Join(member.homeDirectory, "data"))

@@ -20,6 +20,9 @@ import (
 	"github.com/pico-markets/oracle/internal/p2p"
 )
 
+// maxClockSkew is half of the longest wait of a member that has lost its log.
+const maxClockSkew = 2 * time.Second
+
 func (n *network) getNextRound() uint64 { return n.genesis.RoundAt(time.Now().UnixMilli()) + 1 }
 
 func (n *network) launchMembers(members ...*operator) {
@@ -32,9 +35,9 @@ func (n *network) launchMembers(members ...*operator) {
 		genesisTime, startScript = genesisTime.Add(-oldNetworkAge), startScript+" --trust-expired-checkpoint"
 	}
 	networkFile := strings.NewReplacer("2030-01-31T12:00:00Z", genesisTime.Format(time.RFC3339),
-		`"30s"`, `"400ms"`, "= 120", "= 3").Replace(getBlock(t, "Launch", "toml", 0))
+		`"30s"`, `"400ms"`, "= 120", "= 3", "15s", maxClockSkew.String()).Replace(getBlock(t, "Launch", "toml", 0))
 	for _, member := range members {
-		member.runBlock("Launch", 0)
+		member.runScript(strings.Replace(getBlock(t, "Launch", "sh", 0), "oracle", n.initBinary, 1))
 		writeFile(t, filepath.Join(member.directory, "network.toml"), networkFile)
 		for _, recipient := range members {
 			member.sendFile(member.name+".json", recipient, "members")
@@ -132,6 +135,7 @@ func followManual(t *testing.T, n *network) {
 
 	t.Log("Move hosts.")
 	movedCarol := n.newOperator("carol")
+	require.Contains(t, carol.runBlock("Restart a validator", 0), "OK to stop")
 	carol.stopNode()
 	movedCarol.runScript(`cp -pR '` + carol.homeDirectory + `' "$ORACLE_HOME"`)
 	movedCarol.editConfig()

@@ -62,7 +62,7 @@ func getBlock(t *testing.T, heading, language string, index int) string {
 }
 
 func findBlock(t *testing.T, section, language string, index int) string {
-	blocks := regexp.MustCompile("(?s)```"+language+"\n(.*?)\n```").FindAllStringSubmatch(section, -1)
+	blocks := regexp.MustCompile("(?s)```"+language+"\n(.*?)\n *```").FindAllStringSubmatch(section, -1)
 	require.Greater(t, len(blocks), index, "%s blocks in %.80q", language, section)
 	return blocks[index][1]
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
 )
 
@@ -26,4 +27,19 @@ func TestOneSeedReconnectsMembersThatAllChangedTheirAddress(t *testing.T) {
 	}
 	startNodes(members...)
 	members[0].waitForFullRound(n.genesis.Committee.Hash())
+}
+
+func TestAQuorumMovesAfterACrashWhileTheOtherMemberIsDown(t *testing.T) {
+	t.Parallel()
+	n, members := launchNetwork(t)
+	for _, member := range members {
+		killProcess(t, member.process)
+	}
+	for _, member := range members[:3] {
+		member.runScript(`cp -pR "$ORACLE_HOME" copy && rm -r "$ORACLE_HOME" && mv copy "$ORACLE_HOME"`)
+		member.startNode()
+	}
+	firstRound := n.getNextRound()
+	members[0].waitForStatus(func(status *client.Status) bool { return status.LatestRound >= firstRound })
+	members[0].waitForFailure(`oracle ok-to-stop --home "$ORACLE_HOME"`, "a quorum would need weight 7 more; absent, .*: dave\n")
 }

@@ -38,10 +38,12 @@ type network struct {
 	genesis      *chain.Genesis
 	// isOld networks need checkpoints. On the others, every node and client starts from genesis.
 	isOld bool
+	// initBinary creates the homes of the genesis members.
+	initBinary string
 }
 
 func newNetwork(t *testing.T) *network {
-	n := &network{t: t, marketConfig: market.DefaultConfig(), isOld: *isOldByDefault}
+	n := &network{t: t, marketConfig: market.DefaultConfig(), isOld: *isOldByDefault, initBinary: "oracle"}
 	n.marketConfig.Pairs = 10
 	simulator, err := market.New(n.marketConfig)
 	require.NoError(t, err)

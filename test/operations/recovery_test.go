@@ -16,12 +16,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
-// haltRoundCount rounds without a new one show that a network waits.
+// haltRoundCount rounds without a new one, after the end of every fence, show that a network waits.
 const haltRoundCount = 8
 
 func stopNodes(operators ...*operator) {
@@ -60,7 +61,7 @@ func (n *network) requireHalt(members ...*operator) (latestRound uint64) {
 		return latestRound
 	}
 	latestRound = readLatestRound()
-	time.Sleep(haltRoundCount * n.genesis.Period())
+	time.Sleep(2*maxClockSkew + haltRoundCount*n.genesis.Period())
 	require.Equal(n.t, latestRound, readLatestRound())
 	return latestRound
 }
@@ -123,15 +124,16 @@ func (o *operator) renewCheckpoint(trusted *operator) {
 	require.NoError(o.t, home.WriteConfig(o.homeDirectory, config))
 }
 
-func (o *operator) overrideLostVotes() { o.runScript(o.newOverrideScript()) }
+const lostDisksHeading = "A third or all of the disks"
 
-func (o *operator) newOverrideScript() string {
-	output, err := o.tryScript(getBlock(o.t, "Override lost votes", "sh", 0))
-	require.Error(o.t, err)
-	require.True(o.t, strings.HasPrefix(output, "THIS CAN FORK THE CHAIN"), output)
-	require.Contains(o.t, output, "nothing was changed")
-	return "ROUND=" + regexp.MustCompile(`Newest round: (\d+)`).FindStringSubmatch(output)[1] +
-		"\n" + getBlock(o.t, "Override lost votes", "sh", 1)
+// acceptDataLoss follows the last two steps of lostDisksHeading on each of members, and returns the first one's output.
+func acceptDataLoss(members ...*operator) (output string) {
+	for _, o := range members {
+		o.waitForStatus(func(status *client.Status) bool { return status.NeededWeight == 0 })
+		committee := regexp.MustCompile(`Committee: +(\w+)`).FindStringSubmatch(o.runBlock(lostDisksHeading, 0))[1]
+		output = cmp.Or(output, o.runScript("COMMITTEE="+committee+"\n"+getBlock(o.t, lostDisksHeading, "sh", 1)))
+	}
+	return output
 }
 
 // requireOneChain checks that the gateway, which has kept all rounds, accepts new ones.
@@ -139,6 +141,7 @@ func (n *network) requireOneChain(gateway *operator) {
 	n.t.Helper()
 	gateway.waitForFullRound(n.genesis.Committee.Hash())
 	gateway.waitForMetric("oracle_forks 0")
+	gateway.waitForMetric("oracle_last_orphan_round 0")
 }
 
 func TestAllDisksLost(t *testing.T) {
@@ -154,20 +157,40 @@ func TestAllDisksLost(t *testing.T) {
 		waitForOutput(t, alice.logFile, "fetching the checkpoint's round")
 	} else {
 		require.Zero(t, n.requireHalt(members...), "wiped validators have started a second chain")
-		alice.waitForDoctorFailure(`FAIL +node .*does not vote: .*lost`)
+		alice.waitForDoctorFailure(`FAIL +node .*does not vote: .*accept-data-loss`)
 		alice.waitForMetric("oracle_not_voting 1")
+		alice.waitForMetric("oracle_needs_data_loss_acceptance 1")
 		waitForOutput(t, alice.logFile, "ERROR.*this member is not voting")
 	}
 	alice.expectFailure(getBlock(t, "Restore from a gateway", "sh", 0), "stop the node first")
 
 	stopNodes(members...)
-	alice.expectFailure(fmt.Sprintf("ROUND=%d\n%s", latestRound, getBlock(t, "Override lost votes", "sh", 1)),
-		"the newest stored round is 0")
 	for _, member := range members[:3] {
 		require.Contains(t, member.runBlock("Restore from a gateway", 0), fmt.Sprintf("Newest round: %d ", latestRound))
-		member.overrideLostVotes()
 	}
 	startNodes(members...)
+	alice.waitForFailure("COMMITTEE="+strings.Repeat("1", 64)+"\n"+getBlock(t, lostDisksHeading, "sh", 1),
+		"is "+n.genesis.Committee.Hash().String()+" and not 1111")
+	require.Contains(t, acceptDataLoss(members[:2]...), fmt.Sprint("Accepted: rounds after ", latestRound))
+	require.Equal(t, latestRound, n.requireHalt(members...), "two acceptances are no quorum")
+
+	t.Log("An acceptance ends with its process.")
+	stopNodes(members[:2]...)
+	startNodes(members[:2]...)
+	acceptDataLoss(members[2])
+	require.Equal(t, latestRound, n.requireHalt(members...))
+	acceptDataLoss(members[:2]...)
+	n.requireOneChain(gateway)
+	require.Contains(t, acceptDataLoss(members...), "Nothing to accept")
+
+	t.Log("A second loss needs new acceptances.")
+	latestRound = stopNetwork(members, gateway)
+	for _, member := range members {
+		member.runBlock("Old snapshot or backup", 0)
+	}
+	startNodes(members...)
+	require.Equal(t, latestRound, n.requireHalt(members...))
+	acceptDataLoss(members...)
 	n.requireOneChain(gateway)
 }
 
@@ -179,13 +202,13 @@ func TestAThirdOfTheDisksLost(t *testing.T) {
 	carol.removeData(gateway)
 	dave.removeData(gateway)
 	startNodes(members...)
-	carol.waitForDoctorFailure(`FAIL +node .*does not vote: .*lost`)
+	carol.waitForDoctorFailure(`FAIL +node .*does not vote: .*accept-data-loss`)
 	n.requireHalt(members...)
 
 	carol.stopNode()
 	carol.runBlock("Restore from a gateway", 0)
-	carol.overrideLostVotes()
 	carol.startNode()
+	acceptDataLoss(carol)
 	n.requireOneChain(gateway)
 }
 
@@ -205,8 +228,8 @@ func TestAThirdOfTheDisksLostWhileAnIntactMemberLags(t *testing.T) {
 		member.runBlock("Restore from a gateway", 0)
 	}
 	require.Contains(t, lagging.runBlock("Restore from a gateway", 0), fmt.Sprintf("Newest round: %d ", latestRound))
-	restored[0].overrideLostVotes()
 	startNodes(members...)
+	acceptDataLoss(restored[0])
 	n.requireOneChain(gateway)
 }
 
@@ -220,20 +243,56 @@ func damageNewestRound(members []*operator) {
 	}
 }
 
-// The operators overlook the gateway that has the round, so the override forks the chain as it warns.
-func TestOverrideReplacesALostNewestRound(t *testing.T) {
+// The operators overlook the gateway that has the round.
+func TestAcceptedLossOfTheNewestRoundMakesItAnOrphan(t *testing.T) {
 	t.Parallel()
 	n, members, gateway := launchWithGateway(t)
-	stopNetwork(members, gateway)
+	lostRound := stopNetwork(members, gateway)
 	damageNewestRound(members)
 	for _, member := range members {
-		script := member.newOverrideScript()
-		member.expectFailure(script, "the override is refused")
-		member.runScript(strings.Replace(script, ` --url "$GATEWAY_URL"`, "", 1))
+		member.runBlock("Old snapshot or backup", 0)
 	}
 	startNodes(members...)
-	members[0].waitForFullRound(n.genesis.Committee.Hash())
-	gateway.waitForMetric("oracle_forks [1-9].*")
+	acceptDataLoss(members...)
+
+	gateway.waitForFullRound(n.genesis.Committee.Hash())
+	gateway.waitForMetric(fmt.Sprint("oracle_last_orphan_round ", lostRound))
+	gateway.waitForMetric("oracle_forks 0")
+	gateway.waitForDoctorSuccess(fmt.Sprintf(`warn +restarts .*a restart has dropped .*round %d`, lostRound))
+	require.Contains(t, gateway.runBlock("Truncated history", 0), fmt.Sprintf(`"round":%d,`, lostRound))
+}
+
+func TestSnapshotsOfAllHomesLoseNoRoundOfTheGateway(t *testing.T) {
+	t.Parallel()
+	n, members, gateway := launchWithGateway(t)
+	hash, latestRound := rollBackAcrossAHandover(members, members, gateway)
+	for _, member := range members {
+		member.runBlock("Old snapshot or backup", 0)
+		require.Contains(t, member.runBlock("Restore from a gateway", 0), fmt.Sprintf("Newest round: %d ", latestRound))
+	}
+	startNodes(members...)
+	acceptDataLoss(members...)
+	gateway.waitForFullRound(hash)
+	gateway.waitForMetric("oracle_last_orphan_round 0")
+}
+
+// rollBackAcrossAHandover stops the network after a handover, and gives each of restored its home from before that.
+// It returns the new committee and its last round.
+func rollBackAcrossAHandover(members, restored []*operator, gateway *operator) (hash chain.Hash, latestRound uint64) {
+	stopNetwork(members, gateway)
+	for _, member := range restored {
+		member.runScript(`cp -pR "$ORACLE_HOME" snapshot`)
+	}
+	startNodes(members...)
+	gateway.waitForFullRound(gateway.network.genesis.Committee.Hash())
+	hash = members[0].proposeChange("Add and remove pairs", 1)
+	members[0].collectApprovals(hash, members[:3]...)
+	gateway.waitForFullRound(hash)
+	latestRound = stopNetwork(members, gateway)
+	for _, member := range restored {
+		member.runScript(`rm -r "$ORACLE_HOME" && mv snapshot "$ORACLE_HOME"`)
+	}
+	return hash, latestRound
 }
 
 func TestNewestRoundDamagedEverywhere(t *testing.T) {
@@ -294,24 +353,8 @@ func TestForkRaisesTheAlarmAndIsResolved(t *testing.T) {
 	t.Parallel()
 	n, members, gateway := launchWithGateway(t)
 	intact, restored := members[3], members[:3]
-	stopNetwork(members, gateway)
-	for _, member := range restored {
-		member.runScript(`cp -pR "$ORACLE_HOME" snapshot`)
-	}
-	startNodes(members...)
-	intact.waitForFullRound(n.genesis.Committee.Hash())
-	gateway.waitForFullRound(n.genesis.Committee.Hash())
-	latestRound := stopNetwork(members, gateway)
-	for _, member := range restored {
-		member.runScript(`rm -r "$ORACLE_HOME" && mv snapshot "$ORACLE_HOME"`)
-	}
-	startNodes(restored...)
-	restored[0].waitForDoctorFailure("FAIL +node .*may be an old backup.*needs that of dave")
-	// The operators falsely declare a move.
-	stopNodes(restored...)
-	for _, member := range restored {
-		member.runBlock("Move hosts", 1)
-	}
+	// The operators keep the old logs, and the only member that knows of the handover is down.
+	_, latestRound := rollBackAcrossAHandover(members, restored, gateway)
 	startNodes(restored...)
 	members[0].waitForStatus(func(status *client.Status) bool { return status.LatestRound > latestRound })
 	intact.startNode()

@@ -1,102 +1,163 @@
 package operations_test
 
 import (
-	"bytes"
+	"encoding/json"
 	"flag"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/p2p"
-	"github.com/pico-markets/oracle/internal/protocol/wire"
-	"github.com/pico-markets/oracle/internal/store/wal"
+	"github.com/pico-markets/oracle/internal/testsupport/disktest"
 )
 
 var previousBinary = flag.String("previous-binary", "", "absolute path of an oracle binary of an earlier release, for the upgrade tests")
 
-// oldNetwork is a devnet of the previous release. Its gateway, market and homes stay as that release made them.
+const gatewayID = 4
+
+// oldNetwork is a devnet of the previous release, with four validators and a gateway. Its market and homes stay as that release made them.
 type oldNetwork struct {
 	*shell
 	manifest *devnet.Manifest
-	// logFile holds the rounds that the previous release's client has verified.
+	genesis  *chain.Genesis
+	// logFile holds the output of the devnet command.
 	logFile string
+	// oldRounds holds the `prices` of each round that a validator of the previous release has served.
+	oldRounds map[uint64][]servedPrice
 }
 
+// servedPrice has the fields of a result that every release serves.
+type servedPrice struct{ Pair, Status, Price string }
+
 func startOldNetwork(t *testing.T) *oldNetwork {
-	n := &oldNetwork{shell: &shell{t: t, directory: t.TempDir(), environment: []string{"PREVIOUS=" + *previousBinary}}}
-	_, n.logFile = n.startScript(`exec "$PREVIOUS" devnet --validators 4 --period 1s --dir devnet`)
+	n := &oldNetwork{
+		shell:     &shell{t: t, directory: t.TempDir(), environment: []string{"PREVIOUS=" + *previousBinary}},
+		oldRounds: map[uint64][]servedPrice{},
+	}
+	_, n.logFile = n.startScript(`exec "$PREVIOUS" devnet --validators 4 --period 1s --epoch-rounds 3 --dir devnet`)
 	waitForOutput(t, n.logFile, `(?s)4/4 members.*4/4 members`)
 	var err error
 	n.manifest, err = devnet.ReadManifest(filepath.Join(n.directory, "devnet"))
 	require.NoError(t, err)
+	n.genesis, err = client.LoadGenesis(n.manifest.GenesisFile)
+	require.NoError(t, err)
 	return n
 }
 
-// waitForLogWrites returns once a validator has written its log writeCount times in a round.
-func (n *oldNetwork) waitForLogWrites(id, writeCount int) {
-	phaseMs := (time.Now().UnixMilli() - n.manifest.GenesisTimeMs) % n.manifest.PeriodMs
-	time.Sleep(time.Duration(n.manifest.PeriodMs*3/2-phaseMs) * time.Millisecond)
-	path := filepath.Join(n.manifest.Nodes[id].DataDirectory, "wal", "watermark")
-	for previous, deadline := []byte(nil), time.Now().Add(waitTimeout); writeCount >= 0; time.Sleep(20 * time.Microsecond) {
-		current, err := os.ReadFile(path)
-		require.NoError(n.t, err)
-		require.True(n.t, time.Now().Before(deadline), "the log is not written")
-		if !bytes.Equal(current, previous) {
-			previous, writeCount = current, writeCount-1
-		}
+// killNodes kills processes that the devnet command has started.
+func (n *oldNetwork) killNodes(ids ...int) {
+	for _, id := range ids {
+		require.NoError(n.t, syscall.Kill(n.manifest.Nodes[id].PID, syscall.SIGKILL))
+	}
+	for _, id := range ids {
+		waitForOutput(n.t, n.logFile, n.manifest.Nodes[id].Name+`.* exited`)
 	}
 }
 
-// killAfterLogWrites kills all validators in the middle of a round.
-func (n *oldNetwork) killAfterLogWrites(writeCount int) {
-	n.waitForLogWrites(0, writeCount)
-	for _, node := range n.manifest.Nodes[:4] {
-		require.NoError(n.t, syscall.Kill(node.PID, syscall.SIGKILL))
-	}
-	waitForOutput(n.t, n.logFile, `(?s)(exited.*){4}`)
-}
-
-func (n *oldNetwork) countLoggedVotes() (voteCount int) {
-	for _, node := range n.manifest.Nodes[:4] {
-		log, recovery, err := wal.Open(node.DataDirectory)
-		require.NoError(n.t, err)
-		require.NoError(n.t, log.Close())
-		for _, encoded := range recovery.Records {
-			record := new(wire.Record)
-			require.NoError(n.t, proto.Unmarshal(encoded, record))
-			if record.GetVote() != nil {
-				voteCount++
-			}
-		}
-	}
-	return voteCount
-}
-
-func (n *oldNetwork) startValidator(binary string, id int) *devnet.Process {
-	process, _ := n.startScript(fmt.Sprintf(`exec %s node --home devnet/validator-%d`, binary, id))
+func (n *oldNetwork) startValidator(binary string, id int, flags ...string) *devnet.Process {
+	process, _ := n.startScript(fmt.Sprintf(`exec %s node --home devnet/validator-%d %s`, binary, id, strings.Join(flags, " ")))
 	return process
 }
 
-// waitForNewRound waits until the old client has verified, through the old gateway, a round that is sampled from now on.
-func (n *oldNetwork) waitForNewRound(countedCount int) {
+func (n *oldNetwork) formatReaderFlags(id int) string {
+	return " --genesis devnet/genesis.json --url " + n.manifest.Nodes[id].APIURL
+}
+
+// upgradeReaders is the manual's first step. It leaves checkpoint.json of the previous release, and returns a priced round of that release.
+func (n *oldNetwork) upgradeReaders() (oldRound uint64) {
+	n.waitForScriptOutput(`"$PREVIOUS" price BTC-USD --checkpoint checkpoint.json`+n.formatReaderFlags(gatewayID), "BTC-USD")
+	n.waitForScriptOutput("oracle price BTC-USD --no-checkpoint"+n.formatReaderFlags(gatewayID), "BTC-USD")
+	n.killNodes(gatewayID)
+	n.startScript("exec oracle gateway --home " + n.manifest.Nodes[gatewayID].HomeDirectory)
+	return n.waitForNewRound(chain.Format1, 4)
+}
+
+// waitForNewRound returns a round that is sampled from now on and prices BTC-USD, once the gateway has served it to this release's SDK.
+func (n *oldNetwork) waitForNewRound(formatVersion uint16, countedCount int) (round uint64) {
 	n.t.Helper()
-	offset := len(readFile(n.t, n.logFile))
+	reader, err := client.New(client.Options{Genesis: n.genesis, Endpoints: []string{n.manifest.Nodes[gatewayID].APIURL}})
+	require.NoError(n.t, err)
+	defer reader.Close()
+	firstRound := n.genesis.RoundAt(time.Now().UnixMilli()) + 1
 	waitUntil(n.t, func(collect *assert.CollectT) {
-		require.Regexp(collect, fmt.Sprintf(`(?s)verified.*verified: BTC-USD [\d.]+, \d+/400 pairs [a-z0-9, ]+, %d/4 members`, countedCount),
-			readFile(collect, n.logFile)[offset:])
+		latest, err := reader.GetLatestRound(n.t.Context())
+		require.NoError(collect, err)
+		require.GreaterOrEqual(collect, latest.Header.Round, firstRound)
+		require.Equal(collect, formatVersion, latest.Header.FormatVersion)
+		require.Equal(collect, countedCount, latest.Header.Counted.Count())
+		require.True(collect, latest.WireRound().Results[latest.Committee.FindPair("BTC-USD")].IsPriced())
+		round = latest.Header.Round
 	})
+	return round
+}
+
+// servedRound has the fields of a round, or of its refusal, that every release serves.
+type servedRound struct {
+	Prices []servedPrice
+	Error  struct{ Code string }
+}
+
+func (n *oldNetwork) fetchJSON(t require.TestingT, id int, path string, body any) {
+	response, err := http.Get(n.manifest.Nodes[id].APIURL + path)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.NoError(t, json.NewDecoder(response.Body).Decode(body))
+}
+
+// recordOldRounds reads the history of validator id, which runs the previous release.
+func (n *oldNetwork) recordOldRounds(id int) {
+	var status client.Status
+	waitUntil(n.t, func(collect *assert.CollectT) { n.fetchJSON(collect, id, "/v1/status", &status) })
+	for number := uint64(1); number <= status.LatestRound; number++ {
+		var round servedRound
+		if n.fetchJSON(n.t, id, fmt.Sprint("/v1/rounds/", number), &round); round.Prices != nil {
+			n.oldRounds[number] = round.Prices
+		}
+	}
+}
+
+// requireIntactHistory reads the rounds of both formats from every node, and audits oldRound on those that stored it with its reveals.
+func (n *oldNetwork) requireIntactHistory(oldRound uint64, auditedIDs ...int) {
+	newRound := n.waitForNewRound(chain.Format2, 4)
+	require.Contains(n.t, n.oldRounds, oldRound)
+	for id := range n.manifest.Nodes {
+		for number, expected := range n.oldRounds {
+			waitUntil(n.t, func(collect *assert.CollectT) {
+				var actual servedRound
+				n.fetchJSON(collect, id, fmt.Sprint("/v1/rounds/", number), &actual)
+				require.Empty(collect, actual.Error.Code, "round %d of node %d", number, id)
+				require.Equal(collect, expected, actual.Prices, "round %d of node %d", number, id)
+			})
+		}
+		flags := n.formatReaderFlags(id)
+		n.waitForScriptOutput("cp checkpoint.json copy.json; oracle price BTC-USD --checkpoint copy.json"+flags, "BTC-USD")
+		n.waitForScriptOutput(fmt.Sprint("oracle price BTC-USD --checkpoint copy.json --round ", oldRound, flags), "BTC-USD")
+		n.runScript("oracle history BTC-USD --from 1 --no-checkpoint" + flags)
+		var evidence schema.EvidenceList
+		n.fetchJSON(n.t, id, "/v1/evidence", &evidence)
+		require.NotNil(n.t, evidence.Evidence)
+		require.Empty(n.t, evidence.Evidence)
+	}
+	for _, id := range auditedIDs {
+		for _, round := range []uint64{oldRound, newRound} {
+			n.waitForScriptOutput(fmt.Sprintf("rm -f bundle.json; oracle export %d --no-checkpoint --out bundle.json%s\n"+
+				"oracle audit --bundle bundle.json --no-checkpoint --genesis devnet/genesis.json", round, n.formatReaderFlags(id)), "is verified")
+		}
+	}
 }
 
 func getPreviousProtocol(t *testing.T) (protocol int) {
@@ -115,79 +176,26 @@ func killProcess(t *testing.T, process *devnet.Process) {
 	<-process.Done()
 }
 
-// requireIntactNodes upgrades the gateway too, and reads from every node with both releases.
-func (n *oldNetwork) requireIntactNodes() {
-	t := n.t
-	require.NoError(t, syscall.Kill(n.manifest.Nodes[4].PID, syscall.SIGTERM))
-	waitForOutput(t, n.logFile, `gateway.* exited`)
-	n.startScript("exec oracle gateway --home " + n.manifest.Nodes[4].HomeDirectory)
-	n.waitForNewRound(4)
-
-	genesis, err := client.LoadGenesis(n.manifest.GenesisFile)
-	require.NoError(t, err)
-	for _, node := range n.manifest.Nodes {
-		flags := " --genesis devnet/genesis.json --checkpoint checkpoint.json --url " + node.APIURL
-		n.waitForScriptOutput(`"$PREVIOUS" price BTC-USD`+flags, "BTC-USD")
-		n.runScript(`oracle history BTC-USD --from 1 --genesis devnet/genesis.json --no-checkpoint --url ` + node.APIURL)
-
-		reader, err := client.New(client.Options{Genesis: genesis, Endpoints: []string{node.APIURL}})
-		require.NoError(t, err)
-		evidence, err := reader.GetEvidence(t.Context())
-		require.NoError(t, err)
-		require.Empty(t, evidence)
-		require.NoError(t, reader.Close())
-	}
-}
-
-// TestRollingUpgrade needs both releases in every quorum: first to finish the interrupted round, and then
-// while one member at a time is down.
-func TestRollingUpgrade(t *testing.T) {
-	if getPreviousProtocol(t) != p2p.ProtocolVersion {
-		t.Skip("TestUpgradeFromProtocol1 covers a release of another peer protocol")
-	}
-	for writeCount := 1; writeCount <= 5; writeCount++ {
-		t.Run(fmt.Sprint("log_writes=", writeCount), func(t *testing.T) {
-			t.Parallel()
-			n := startOldNetwork(t)
-			n.killAfterLogWrites(writeCount)
-			t.Logf("the logs hold %d votes of the round in progress", n.countLoggedVotes())
-
-			n.startValidator("oracle", 0)
-			processes := map[int]*devnet.Process{1: n.startValidator(`"$PREVIOUS"`, 1), 2: n.startValidator(`"$PREVIOUS"`, 2)}
-			n.waitForNewRound(3)
-			processes[3] = n.startValidator(`"$PREVIOUS"`, 3)
-			n.waitForNewRound(4)
-			for id := 1; id < 4; id++ {
-				n.waitForLogWrites(id, writeCount)
-				killProcess(t, processes[id])
-				n.waitForNewRound(3)
-				n.startValidator("oracle", id)
-				n.waitForNewRound(4)
-			}
-			n.requireIntactNodes()
-		})
-	}
-}
-
-func TestUpgradeFromProtocol1(t *testing.T) {
+// The switch interrupts a round, and half of the weight is late.
+func TestUpgradeDuringARound(t *testing.T) {
 	protocol := getPreviousProtocol(t)
-	if protocol == p2p.ProtocolVersion {
-		t.Skip("TestRollingUpgrade covers a release of this peer protocol")
-	}
 	// A round writes the commit, then the votes of each of its two heights, and then resets the log.
 	for _, test := range []struct{ writeCount, firstOldID int }{{1, 2}, {2, 2}, {3, 2}, {4, 2}, {5, 2}, {3, 1}} {
 		t.Run(fmt.Sprintf("log_writes=%d,upgraded_first=%d", test.writeCount, test.firstOldID), func(t *testing.T) {
 			t.Parallel()
 			n := startOldNetwork(t)
-			n.killAfterLogWrites(test.writeCount)
-			t.Logf("the logs hold %d votes of the round in progress", n.countLoggedVotes())
+			oldRound := n.upgradeReaders()
+			nextRound := n.genesis.RoundAt(time.Now().UnixMilli()) + 1
+			time.Sleep(time.Until(time.UnixMilli(n.genesis.SampleTimeMs(nextRound))) + n.genesis.Period()/2)
+			disktest.WaitForLogWrites(t, n.manifest.Nodes[0].DataDirectory, test.writeCount)
+			n.killNodes(0, 1, 2, 3)
 
 			old := []*devnet.Process{n.startValidator(`"$PREVIOUS"`, 2), n.startValidator(`"$PREVIOUS"`, 3)}
 			n.startValidator("oracle", 0)
 			if test.firstOldID == 1 {
-				// Protocol 1 keeps its quorum, and finishes the round without the upgraded member.
+				// The previous protocol keeps its quorum, and finishes the round without the upgraded member.
 				process := n.startValidator(`"$PREVIOUS"`, 1)
-				n.waitForNewRound(3)
+				n.waitForNewRound(chain.Format1, 3)
 				killProcess(t, process)
 			}
 			n.startValidator("oracle", 1)
@@ -196,12 +204,53 @@ func TestUpgradeFromProtocol1(t *testing.T) {
 				`protocol %d \(refused\) has weight 2 \(validator-2, validator-3\).*protocol %d runs on weight 2, and needs 3`,
 				protocol, p2p.ProtocolVersion))
 			for index, process := range old {
+				n.recordOldRounds(2 + index)
 				killProcess(t, process)
 				n.startValidator("oracle", 2+index)
-				n.waitForNewRound(3 + index)
+				n.waitForNewRound(chain.Format2, 3+index)
 			}
 			n.waitForScriptOutput(doctorScript, `ok +releases +\S+ has weight 4\n`)
-			n.requireIntactNodes()
+			n.requireIntactHistory(oldRound, 0, 1, 2, 3, gatewayID)
 		})
 	}
+}
+
+func TestUpgradeWithAQuorumThatNeedsAValidatorFromACheckpoint(t *testing.T) {
+	getPreviousProtocol(t)
+	t.Parallel()
+	n := startOldNetwork(t)
+	oldRound := n.upgradeReaders()
+	n.runScript(`"$PREVIOUS" committee propose --home devnet/validator-0 --remove-pair ETH-USD --out proposal.json
+		for id in 0 1 2; do "$PREVIOUS" committee approve proposal.json --home devnet/validator-$id; done`)
+	n.waitForScriptOutput(`"$PREVIOUS" committee status --home devnet/validator-0`, " active\n")
+	n.waitForNewRound(chain.Format1, 4)
+	n.waitForScriptOutput(`"$PREVIOUS" price BTC-USD --checkpoint late.json`+n.formatReaderFlags(0), "BTC-USD")
+	n.killNodes(3)
+	require.NoError(t, os.RemoveAll(n.manifest.Nodes[3].DataDirectory))
+	process := n.startValidator(`"$PREVIOUS"`, 3, "--checkpoint late.json")
+	n.waitForNewRound(chain.Format1, 4)
+	var pruned servedRound
+	n.fetchJSON(t, 3, fmt.Sprint("/v1/rounds/", oldRound), &pruned)
+	require.Equal(t, schema.CodePruned, pruned.Error.Code)
+	n.recordOldRounds(0)
+
+	killProcess(t, process)
+	n.killNodes(0, 1, 2)
+	n.startValidator("oracle", 0)
+	n.startValidator("oracle", 1)
+	n.startValidator("oracle", 3, "--checkpoint late.json")
+	n.waitForNewRound(chain.Format2, 3)
+	n.startValidator("oracle", 2)
+	n.requireIntactHistory(oldRound, 0, gatewayID)
+	n.runScript(fmt.Sprint("oracle history ETH-USD --no-checkpoint --from 1 --to ", oldRound, n.formatReaderFlags(gatewayID)))
+}
+
+func TestUpgradeOfHomesThatHaveNeverRun(t *testing.T) {
+	getPreviousProtocol(t)
+	t.Parallel()
+	n := newNetwork(t)
+	n.initBinary = *previousBinary
+	members := []*operator{n.newOperator("alice"), n.newOperator("bob"), n.newOperator("carol"), n.newOperator("dave")}
+	n.launchMembers(members...)
+	members[0].waitForFullRound(n.genesis.Committee.Hash())
 }

@@ -20,6 +20,8 @@ var (
 	evidenceGauge    = describeGauge("oracle_evidence_proofs", "Stored proofs of equivocation.")
 	forksGauge       = describeGauge("oracle_forks", "Unresolved pairs of contradicting certificates. Any value above 0 is a fork.")
 	latestRoundGauge = describeGauge("oracle_latest_round", "The newest stored round.")
+	incarnationGauge = describeGauge("oracle_incarnation", "The round of the last restart before the newest stored round, or 0.")
+	lastOrphanGauge  = describeGauge("oracle_last_orphan_round", "The highest certified round that a restart has dropped, or 0.")
 	roundAgeGauge    = describeGauge("oracle_latest_round_age_seconds", "Time since the timestamp of the newest round.")
 
 	unpricedCountGauge = describeGauge("oracle_no_price_pairs", "Pairs without a price in the newest round.")
@@ -40,6 +42,8 @@ func NewStoreCollector(rounds *store.Store, now func() time.Time) prometheus.Col
 		sink := gaugeSink(metrics)
 		sink.emitGauge(damagedRunsGauge, float64(len(rounds.DamagedHeights())))
 		sink.emitGauge(evidenceGauge, float64(len(rounds.Evidence())))
+		sink.emitGauge(incarnationGauge, float64(rounds.LatestHeader().Incarnation))
+		sink.emitGauge(lastOrphanGauge, float64(rounds.GetLastOrphanRound()))
 		sink.emitGauge(forksGauge, float64(len(rounds.Forks())))
 		sink.emitGauge(latestRoundGauge, float64(rounds.LatestHeader().Round))
 

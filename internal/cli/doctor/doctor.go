@@ -85,6 +85,9 @@ func RunChecks(ctx context.Context, directory string, timeout time.Duration) []F
 			checks = append(checks, check{"releases", e.checkReleases})
 		}
 	}
+	if e.status != nil {
+		checks = append(checks, check{"restarts", e.checkRestarts})
+	}
 	// A check may read the store, and then make two requests in series for each batch of runProbes.
 	batchCount := max(len(e.committee.Members), len(loaded.Config.Gateway.Upstreams))/maxConcurrentProbes + 1
 	return collectFindings(ctx, checks, diskProbeTimeout+2*time.Duration(batchCount)*timeout)

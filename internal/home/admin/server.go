@@ -28,6 +28,7 @@ const (
 // Store is the round store. It is called concurrently with the node's protocol loop.
 type Store interface {
 	replica.History
+	LatestHeader() *chain.Header
 	PutCommittee(committee *chain.Committee) error
 }
 
@@ -47,6 +48,8 @@ type Options struct {
 	GetReplicaStatus func(ctx context.Context) (replica.Status, error)
 	// FindDuplicate returns Status.DuplicateAddress.
 	FindDuplicate func() string
+	// AcceptDataLoss calls replica.Machine.AcceptDataLoss.
+	AcceptDataLoss func(committeeHash chain.Hash)
 	// PredictStopImpact answers Client.PredictStopImpact.
 	PredictStopImpact func(ctx context.Context, otherNames []string) (*StopImpact, error)
 }
@@ -85,6 +88,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	mux.Handle("GET /v1/status", s.newHandler(func(*http.Request) error { return nil }))
 	mux.HandleFunc("GET /v1/feed", s.serveFeed)
 	mux.HandleFunc("GET /v1/stop-impact", s.serveStopImpact)
+	mux.HandleFunc("POST /v1/data-loss/{hash}", s.serveDataLoss)
 	mux.Handle("POST /v1/approvals", s.newHandler(s.handleApprove))
 	mux.Handle("DELETE /v1/approvals/{hash}", s.newHandler(s.handleRevoke))
 	server := &http.Server{Handler: http.MaxBytesHandler(mux, maxDocumentBytes), ReadTimeout: requestTimeout,

@@ -1,14 +1,13 @@
 package p2p
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 // The copy excludes no refuser, as in a node that one member has accepted. The restarted member lacks the original's address.
-func TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted(t *testing.T) {
+func TestMemberThatMeetsTheCopyFirstKeepsOneProcessAndReportsBoth(t *testing.T) {
 	running, restarted := startNode(t, 1, withLongAnswerTimeout), startNode(t, 2, withLongAnswerTimeout)
 	original := startNode(t, 0, withAddresses(running, restarted))
 	original.SetMesh(getKeys(0, 1))
@@ -21,9 +20,7 @@ func TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted(t *testing.T) {
 
 	original.SetMesh(getKeys(0, 1, 2))
 	waitUntil(t, "the restarted member's report", func() bool { return original.GetPeers()[restarted.self].Duplicate != nil })
-	var violation error
-	if original.GetPeers()[restarted.self].Duplicate.IsRefused {
-		violation = errors.New("the restarted member keeps the copy, and refuses the original")
-	}
-	knownbug.ExpectFailure(t, "CO102", violation)
+	require.True(t, original.GetPeers()[restarted.self].Duplicate.IsRefused)
+	waitUntil(t, "the notice to the copy", func() bool { return duplicate.GetPeers()[restarted.self].Duplicate != nil })
+	require.False(t, duplicate.GetPeers()[restarted.self].Duplicate.IsRefused)
 }

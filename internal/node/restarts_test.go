@@ -1,0 +1,74 @@
+package node
+
+import (
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/home/admin"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+)
+
+func TestAcceptanceReachesOnlyAWaitingReplicaOfTheNamedCommittee(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	f.publishRounds(1)
+	validator, hash := admin.NewClient(f.home.Directory), f.home.Genesis.Committee.Hash()
+	acceptance, err := validator.AcceptDataLoss(t.Context(), hash)
+	require.NoError(t, err)
+	require.False(t, acceptance.WasNeeded)
+
+	f.machine.update(func() { f.machine.status.NeedsDataLossAcceptance = true })
+	_, err = validator.AcceptDataLoss(t.Context(), chain.Hash{1})
+	require.ErrorContains(t, err, "the committee after round 1, this node's newest, is "+hash.String())
+	acceptance, err = validator.AcceptDataLoss(t.Context(), hash)
+	require.NoError(t, err)
+	require.Equal(t, &admin.Acceptance{WasNeeded: true, LatestRound: 1}, acceptance)
+	// A status follows all earlier inputs.
+	_, err = validator.GetStatus(t.Context())
+	require.NoError(t, err)
+	f.shutDown()
+	require.Equal(t, []chain.Hash{hash}, f.machine.acceptances)
+
+	f.start()
+	f.shutDown()
+	require.Empty(t, f.machine.acceptances)
+}
+
+func TestStatusAndMetricsShowTheFenceAndALostLog(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	f.machine.update(func() {
+		status := &f.machine.status
+		status.Incarnation, status.Fence, status.LostThrough, status.EnteredRestart = 3, 7, 8, 9
+		status.IsFenced, status.NeedsDataLossAcceptance = true, true
+		status.Fenced, status.NonVoting = newMemberSet(4, 0, 1), newMemberSet(4, 0, 1)
+	})
+	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK,
+		`"incarnation":3,"restart_round":9,"fence_round":7,"is_fenced":true,"lost_through_round":8,"needs_data_loss_acceptance":true`)
+	for _, line := range []string{
+		"oracle_fence_round 7", "oracle_lost_through_round 8", "oracle_needs_data_loss_acceptance 1",
+		"oracle_fenced_weight 2", "oracle_quorum_margin_ratio -0.75",
+	} {
+		f.waitForMetric(line)
+	}
+}
+
+func TestReplicaLearnsTheHeightOfALaterCheckpoint(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	f.publishRounds(1)
+	f.shutDown()
+
+	later, _ := f.builder.Extend(chaintest.Options{})
+	terms := []client.Term{{FirstRound: 1, CommitteeHash: f.home.Genesis.Committee.Hash()}}
+	f.home.CheckpointFile = filepath.Join(t.TempDir(), "checkpoint.json")
+	require.NoError(t, jsonfile.Write(f.home.CheckpointFile, client.Checkpoint{FormatVersion: 1, Header: later.Header, Terms: terms}, 0o600))
+	f.start()
+	require.Equal(t, later.Header.Height, f.machine.config.CheckpointHeight)
+}
