@@ -20,8 +20,9 @@ func newGatewayCommand() *cobra.Command {
 			"validators or other gateways, verifies and stores every round, and serves the HTTP API.",
 		Example: "  oracle gateway --home /var/lib/oracle-gateway",
 		Args:    cobra.NoArgs,
-		PreRun:  warnAboutOwner,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, args []string) error {
+			queueLog(command)
+			warnAboutOwner(command, args)
 			loaded, err := home.Load(directory)
 			if err != nil {
 				return err

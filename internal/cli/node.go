@@ -18,8 +18,9 @@ func newNodeCommand() *cobra.Command {
 			"SIGHUP reloads log_level and the feed's policy file.",
 		Example: "  oracle node --home /var/lib/oracle",
 		Args:    cobra.NoArgs,
-		PreRun:  warnAboutOwner,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, args []string) error {
+			options.Collectors = append(options.Collectors, queueLog(command))
+			warnAboutOwner(command, args)
 			loaded, err := home.Load(directory)
 			if err != nil {
 				return err

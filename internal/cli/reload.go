@@ -15,10 +15,6 @@ import (
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
-func newLogger(command *cobra.Command, level slog.Leveler) *slog.Logger {
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-}
-
 // watchReloads returns a node's logger, whose level follows config.toml at each SIGHUP, and a
 // channel that holds a signal after each.
 func watchReloads(command *cobra.Command, loaded *home.Home) (*slog.Logger, <-chan struct{}) {

@@ -2,10 +2,23 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 )
+
+// RunCommand runs the command that the process's arguments name, prints its error, and returns the exit status.
+func RunCommand(ctx context.Context) int {
+	root := NewRootCommand()
+	setDefaultLogger(root)
+	defer flushLog(root)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(root.ErrOrStderr(), "oracle:", err)
+		return 1
+	}
+	return 0
+}
 
 // NewRootCommand returns the oracle command with all its subcommands.
 func NewRootCommand() *cobra.Command {

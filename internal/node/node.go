@@ -52,6 +52,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	defer func() { err = errors.Join(err, log.Close()) }()
 
 	registry := telemetry.NewRegistry()
+	registry.MustRegister(options.Collectors...)
 	d := &driver{
 		options: options, genesis: h.Genesis, logger: options.Logger, origin: time.Now(), store: rounds, log: log,
 		inbox: newInbox(), syncJobs: newSyncQueue(),

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
@@ -23,6 +25,8 @@ type Options struct {
 	TrustExpiredCheckpoint bool
 	// Logger defaults to text on standard error.
 	Logger *slog.Logger
+	// Collectors are exported beside the node's own metrics.
+	Collectors []prometheus.Collector
 	// Reloads signals that the files which can change at run time should be read again.
 	Reloads <-chan struct{}
 	// Now replaces the wall clock. Timers stay on the monotonic clock.
