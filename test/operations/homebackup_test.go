@@ -10,7 +10,7 @@ import (
 	"github.com/pico-markets/oracle/internal/home"
 )
 
-func TestHomeBackupStartsAValidatorWithAPolicyAndSeeds(t *testing.T) {
+func TestHomeBackupStartsAValidatorWithAPolicySeedsAndALinkedKey(t *testing.T) {
 	t.Parallel()
 	n, members := launchNetwork(t)
 	member := members[0]
@@ -28,10 +28,13 @@ func TestHomeBackupStartsAValidatorWithAPolicyAndSeeds(t *testing.T) {
 	for _, directory := range logDirectories {
 		require.NoError(t, os.MkdirAll(filepath.Join(member.homeDirectory, directory), 0o700))
 	}
+	member.runScript(`mv "$ORACLE_HOME/key.json" secret.json && ln -s "$PWD/secret.json" "$ORACLE_HOME/key.json"`)
 
 	member.runBlock("Install", 0)
+	member.runScript("rm secret.json && mv home.tar complete.tar")
+	member.expectFailure(getBlock(t, "Install", "sh", 0), "key.json")
 	require.NoError(t, os.RemoveAll(member.homeDirectory))
-	member.runScript(`mkdir "$ORACLE_HOME" && tar -xf home.tar -C "$ORACLE_HOME"`)
+	member.runScript(`mkdir "$ORACLE_HOME" && tar -xf complete.tar -C "$ORACLE_HOME"`)
 	require.NoDirExists(t, filepath.Join(member.homeDirectory, "data"))
 	for _, directory := range logDirectories {
 		require.NoDirExists(t, filepath.Join(member.homeDirectory, directory))
