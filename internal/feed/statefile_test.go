@@ -173,10 +173,9 @@ func TestRestoredBackupIsNoEvidence(t *testing.T) {
 	}
 }
 
-// Each round is published after roundDuration. The last quarter of a period is left to the next round.
-func TestHistoryIsNotSavedDuringARound(t *testing.T) {
-	isSavedByRoundDuration := map[time.Duration]bool{time.Second: true, 2550 * time.Millisecond: true, 3550 * time.Millisecond: false}
-	for roundDuration, isSaved := range isSavedByRoundDuration {
+// Each round is published after roundDuration. The longest leaves less than a quarter of the period.
+func TestHistoryIsSavedBetweenRounds(t *testing.T) {
+	for _, roundDuration := range []time.Duration{time.Second, 2550 * time.Millisecond, 3550 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			r := startRestartTest(t, serveBitcoin(100), serveBitcoin(100))
 			saveCount := 0
@@ -190,9 +189,22 @@ func TestHistoryIsNotSavedDuringARound(t *testing.T) {
 					saveCount++
 				}
 			}
-			require.Equal(t, isSaved, saveCount >= 4, "rounds of %s", roundDuration)
+			require.GreaterOrEqual(t, saveCount, 4, "rounds of %s", roundDuration)
 		})
 	}
+}
+
+func TestHistoryIsSavedWhileRoundsLeaveNoPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRestartTest(t, serveBitcoin(100), serveBitcoin(100))
+		for range 3 {
+			for range minSaveInterval/restartPeriod + 4 {
+				r.feed.Sample([]string{"BTC-USD"})
+				time.Sleep(restartPeriod)
+			}
+			require.NoError(t, os.Remove(r.getPath()))
+		}
+	})
 }
 
 func TestHistoryIsSavedDuringAHalt(t *testing.T) {
@@ -204,7 +216,7 @@ func TestHistoryIsSavedDuringAHalt(t *testing.T) {
 	})
 }
 
-// No round is published, so the file is stale at the crash. The pair has changed again and frozen since that save.
+// The file is five minutes old at the crash. The pair has changed again and frozen since that save.
 func TestPostponedSaveIsNoEvidence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := startRestartTest(t, serveEachMinute(5*time.Minute), serveEachMinute(5*time.Minute))
@@ -215,9 +227,6 @@ func TestPostponedSaveIsNoEvidence(t *testing.T) {
 			r.feed.Sample([]string{"BTC-USD"})
 			time.Sleep(restartPeriod)
 		}
-		current, err := os.ReadFile(r.getPath())
-		require.NoError(t, err)
-		require.Equal(t, saved, current)
 
 		r.stop()
 		require.NoError(t, os.WriteFile(r.getPath(), saved, disk.FileMode))
