@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	maxRetryAfter          = time.Minute
 	maxRateLimitRetryAfter = 10 * time.Minute
 	defaultRetryAfter      = time.Second
+	// cacheAgeBits limits an Age header to 194 days.
+	cacheAgeBits = 24
 )
 
 var (
@@ -47,6 +50,8 @@ type endpoint struct {
 	body             bytes.Buffer
 	// retryAfter is the header of the last response, which may report an error with status 200.
 	retryAfter time.Duration
+	// cacheAge is the Age header of the last response.
+	cacheAge time.Duration
 }
 
 // parseEndpoint omits the URL from its errors, because an operator may have put a key in it.
@@ -123,6 +128,7 @@ func newEndpoint(config *SourceConfig, transport http.RoundTripper) (*endpoint, 
 		return nil, err
 	}
 	request.Header.Set("Accept", "application/json")
+	request.Header.Set("Cache-Control", "no-cache")
 	request.Header.Set("User-Agent", "pico-oracle")
 	if config.APIKeyHeader != "" {
 		request.Header.Set(config.APIKeyHeader, key)
@@ -169,6 +175,7 @@ func (e *endpoint) fetchBody(ctx context.Context) ([]byte, *pollError) {
 	if response.StatusCode != http.StatusOK {
 		return nil, newStatusError(response)
 	}
+	e.cacheAge = parseCacheAge(response.Header)
 	e.body.Reset()
 	if response.ContentLength <= e.maxResponseBytes {
 		if _, err := e.body.ReadFrom(io.LimitReader(response.Body, e.maxResponseBytes+1)); err != nil {
@@ -180,6 +187,16 @@ func (e *endpoint) fetchBody(ctx context.Context) ([]byte, *pollError) {
 		return nil, &pollError{reason: "too_large", message: fmt.Sprintf("response exceeds max_response_bytes (%d)", e.maxResponseBytes)}
 	}
 	return e.body.Bytes(), nil
+}
+
+// parseCacheAge returns the largest valid value of the Age header (RFC 9111, section 5.1), or 0.
+func parseCacheAge(header http.Header) (age time.Duration) {
+	for value := range strings.SplitSeq(strings.Join(header.Values("Age"), ","), ",") {
+		// ParseUint returns 0 for invalid text, and its maximum after an overflow.
+		seconds, _ := strconv.ParseUint(strings.TrimSpace(value), 10, cacheAgeBits)
+		age = max(age, time.Duration(seconds)*time.Second)
+	}
+	return age
 }
 
 // classifyError keeps only messages that cannot quote the request or the response.

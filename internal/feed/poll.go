@@ -70,7 +70,7 @@ func (f *Feed) applyResponse(polled *source, startedAt time.Time) {
 	maxPollInterval := f.getMaxPollInterval(polled)
 	f.mutex.Unlock()
 
-	received := &response{polled.entries, startedAt, time.Since(startedAt), polled.isStandbyPoll}
+	received := &response{polled.entries, startedAt, time.Since(startedAt), polled.endpoint.cacheAge, polled.isStandbyPoll}
 	polled.table.mutex.Lock()
 	defer polled.table.mutex.Unlock()
 	polled.table.applyResponse(received, maxPollInterval)

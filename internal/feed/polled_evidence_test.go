@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/tidwall/gjson"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
@@ -198,4 +200,34 @@ func TestLastTradeRenewsNoLockedBook(t *testing.T) {
 			MockVendors{"a": frozen, "b": frozen, "c": switchAfter(scriptedFallAt, serveBitcoin(100), serveBitcoin(85))})
 		requireRounds(t, f, "BTC-USD", 100, 100, 0, 0, 0)
 	})
+}
+
+// Two of three vendors are behind a cache, and have no timestamps. The price falls by 10 bps a second.
+func TestCachedResponsesSetNoLatePrice(t *testing.T) {
+	serveLate := func(ageSeconds int) http.HandlerFunc {
+		return func(writer http.ResponseWriter, request *http.Request) {
+			assert.Equal(t, "no-cache", request.Header.Get("Cache-Control"))
+			writer.Header().Set("Age", fmt.Sprint(ageSeconds))
+			serveBitcoin(100*math.Pow(0.999, time.Since(virtualStart).Seconds()-float64(ageSeconds)))(writer, request)
+		}
+	}
+	for _, ageSeconds := range []int{0, 8, 25, 45} {
+		runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+			f := StartMockFeed(t, period, Config{}, MockVendors{"a": serveLate(ageSeconds), "b": serveLate(ageSeconds), "c": serveLate(0)})
+			for range 60 {
+				price := SampleNextRound(f, "BTC-USD")[0]
+				require.NoError(t, findPriceError(price, 100*math.Pow(0.999, time.Since(virtualStart).Seconds())), "Age: %d", ageSeconds)
+				require.Equal(t, ageSeconds == 0, price != chain.NoPrice, "Age: %d", ageSeconds)
+			}
+			require.Equal(t, ageSeconds > 30, listStates(f)[0] == StateStaleTimestamp, "Age: %d", ageSeconds)
+		})
+	}
+}
+
+func TestAgeHeaderIsParsed(t *testing.T) {
+	for value, expectedSeconds := range map[string]time.Duration{
+		"": 0, "45": 45, "3, 45": 45, "-5": 0, "soon": 0, "99999999999999999999999": 1<<cacheAgeBits - 1,
+	} {
+		assert.Equal(t, expectedSeconds*time.Second, parseCacheAge(http.Header{"Age": {value}}), value)
+	}
 }

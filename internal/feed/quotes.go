@@ -26,6 +26,8 @@ type quote struct {
 	responseNumber, planNumber uint64
 	// wasPlanned keeps the history while no plan uses the symbol. A pair that returns must not forget a disputed move.
 	wasPlanned bool
+	// cacheAge is the Age header of the response with the last observation.
+	cacheAge time.Duration
 	// skippedBook is the last move among the entries that preceded the stored timestamp.
 	skippedBook  liveness.Book
 	skippedMoves liveness.SkippedMoves
@@ -66,6 +68,7 @@ type response struct {
 	entries   []entry
 	startedAt time.Time
 	latency   time.Duration
+	cacheAge  time.Duration
 	isStandby bool
 }
 
@@ -136,6 +139,7 @@ func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Durati
 		observation.Timestamp = received.timestamp
 		observation.After = min(current.ObservedAt, cmp.Or(after, current.ObservedAt))
 		observation.FollowsGap = current.dropReason == liveness.StateNoMessage || observation.At.Sub(current.ObservedAt) > maxPollInterval
+		observation.CacheAge, current.cacheAge = max(current.cacheAge, polled.cacheAge), polled.cacheAge
 		t.applyObservation(current, &observation)
 		if current.skippedMoves.LastAt > current.skippedMoves.OrderedAt && current.HasNewOrderIn(&observation) {
 			current.skippedMoves.OrderedAt = t.EstimateArrival(observation)

@@ -79,6 +79,8 @@ func (r *sourceReader) findExclusion(planned *input) State {
 		return q.dropReason
 	case age > r.maxObservationAge || age > cmp.Or(maxAge, defaultMaxResponseAge):
 		return r.expiredState
+	case age+q.cacheAge > cmp.Or(maxAge, defaultMaxResponseAge):
+		return liveness.StateStaleTimestamp
 	case maxAge > 0 && !q.Timestamp().IsZero() && r.wallTime.Sub(q.Timestamp()) > maxAge:
 		return liveness.StateStaleTimestamp
 	case r.hasResponseTimestamp && r.wallTime.Sub(q.Timestamp())-age > max(maxAge, liveness.MaxTimestampOffset):

@@ -28,7 +28,10 @@ func (s *source) computeStateKey() string {
 	}
 	settings := fmt.Sprintf("%q %q %q %#v", s.config.Name, s.config.Stream, s.config.URL, format)
 	if s.endpoint != nil {
-		settings += fmt.Sprintf(" %q %q", s.endpoint.request.URL, s.endpoint.request.Header)
+		header := s.endpoint.request.Header.Clone()
+		// Saved keys lack this constant header.
+		header.Del("Cache-Control")
+		settings += fmt.Sprintf(" %q %q", s.endpoint.request.URL, header)
 	}
 	return computeDigest(settings)
 }

@@ -143,3 +143,22 @@ func TestKnownWideningOfALockedBookUnpricesQuietBooks(t *testing.T) {
 		knownbug.ExpectFailure(t, "SO265", findAbstention(startScriptedTest(t, quiet, quiet, right).sampleUntil(90*time.Second)))
 	})
 }
+
+// A thin book has orders at 3 s and 23 s. An update at 58 s repeats the timestamp of the second, as Kraken's cancellations do.
+func TestCancellationWithTheLastTimestampShowsNoDelay(t *testing.T) {
+	for sizeChange, expected := range map[float64]float64{-5: 100, 5: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			busy := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newStreamQuote(100, elapsed)} })
+			thin := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+				orderedAt := min((elapsed + 17*time.Second).Truncate(20*time.Second), 40*time.Second)
+				book := newStreamQuote(100, orderedAt)
+				book.Timestamp = virtualStart.Add(orderedAt - 17*time.Second)
+				if elapsed >= 58*time.Second {
+					book.BidSize += sizeChange
+				}
+				return bookMap{"X-USD": book}.addBusyBooks("", newBackdatedBook(100, 0))
+			}}
+			requirePrice(t, expected, startScriptedTest(t, busy, thin).sampleUntil(time.Minute))
+		})
+	}
+}

@@ -72,6 +72,7 @@ func TestCodecRestoresEveryField(t *testing.T) {
 	saved.source.repetitionTimestamp = time.Time{}
 	saved.source.delayMeter.agreedWallOffset = 0
 	saved.source.delayMeter.hasAgreed = false
+	saved.quote.delay.cacheAge = 0
 	saved.quote.hasOrderSinceCrash = false
 	for index := range saved.quote.departures {
 		saved.quote.departures[index].hasOrderSinceCrash = false

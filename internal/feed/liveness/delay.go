@@ -24,6 +24,8 @@ type delay struct {
 	clockLead time.Duration
 	// age is absolute plus the time since the previous observation.
 	age time.Duration
+	// cacheAge is Observation.CacheAge, which depends on no clock.
+	cacheAge time.Duration
 }
 
 // isStale reports whether the update was older than maxAge. The time of an event may be older by the interval since the previous
@@ -32,7 +34,7 @@ func (d delay) isStale(maxAge time.Duration, isEventTime bool) bool {
 	return d.age > maxAge && (!isEventTime || d.absolute > maxAge-MaxTimestampOffset+maxClockSkew)
 }
 
-func (d delay) getMax() time.Duration { return max(0, d.absolute-d.clockLead, d.lag) }
+func (d delay) getMax() time.Duration { return max(0, d.absolute-d.clockLead, d.lag, d.cacheAge) }
 
 // getMin returns the delay that both measures show, which neither a skewed clock nor one wrong timestamp causes.
 func (d delay) getMin() time.Duration { return min(d.absolute, d.lag) }
