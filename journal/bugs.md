@@ -83,7 +83,6 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP235](bug-OP235-answer-before-queued-votes.md) | an override drops a round that only a paused member's sockets hold | open. If a served round survives only as unread messages of a paused member, that member can answer an override without it, and the round is dropped. | the expected failure `TestKnownAnswerWithoutQueuedVotesLetsAnOverrideDropTheirRound` (`internal/protocol/replica`) |
 | [OP251](bug-OP251-upgrade-with-a-rewritten-key-halts.md) | an upgrade that rewrites `key.json` halts while a member is silent | open. If a third of the weight upgrades from 4f00945 at once, and rewrites `key.json` after its newest round, those members wait for every other one. Declare a move on them to resume. | the expected failure `TestKnownUpgradeWithRewrittenKeyFilesHaltsBesideASilentMember` (`internal/protocol/replica`). `TestLegacyLogWithALaterKeyFileIsAPossibleBackup` (`internal/home`) shows the log's classification. |
 | [SE70](bug-SE70-small-reads-delay-latest-price.md) | Small reads of history delayed a validator's latest price | partly fixed. At a validator's request limit, reads of history still delay the latest price by up to 17 ms; the test marks that as an expected failure | `TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit` (`internal/api/httpserver`), and those of CL71 |
-| [SO16b](bug-SO16b-kraken-size-changes.md) | Kraken's ticker may omit changes of size | open. If Kraken sends no ticker for a change of size, which is unverified, a stablecoin with a constant price has no vote there. | expected failure: `TestKnownKrakenTickerWithoutSizeChangesShowsNoActivity` (`internal/feed/stream`) |
 | [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | partly fixed. Open for an error that begins after the poll before the final one | `TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced`, `TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing`, `TestFlappingVendorAddsAtMostOnePollPerSecond`; |
 | [SO62](bug-SO62-wide-book-moves.md) | stopped books set the price while the only right book still overlaps them | partly fixed. A move of that book by under 20 bps, or to within 30 bps of the price, is missed; the seeds show errors of up to 70 bps | `TestMoveOfAWideBookSupersedesStoppedBooks`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
 | [SO73](bug-SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | partly fixed. Two frozen feeds count as active if each sends an error of under 20 bps (50 bps with last trades) with new sizes or none, twice, or just before a sample (KE11) | `TestSmallOutliersDoNotRenewAFrozenQuote`, `TestAmbiguousInputsSetNoWrongPrice`, `TestSmallErrorWithTheSameSizesOutvotesNoFall`, `TestFrozenBooksThatFollowALiveRateSetNoWrongPrice` (`internal/feed`) |
@@ -100,6 +99,21 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO271](bug-SO271-overlapping-wide-book-hides-a-fall.md) | an earlier wide book still hides a fall | open. Two frozen books outvote a fall of a right one whose recorded wide book ended just short of their midpoint. | expected failure: `TestKnownOverlappingWideBookHidesAFall` (`internal/feed`) |
 | [SO272](bug-SO272-return-after-a-step-unprices-quiet-books.md) | a wide book that returns after a step unprices quiet books | open. If the last order of quiet books was a step, a wide book that moves by over 20 bps and returns can unprice them until their next order. | expected failure: `TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks` (`internal/feed`) |
 | [SO274](bug-SO274-flicker-near-the-price-unprices-quiet-books.md) | a flicker near the price unprices quiet books | open. A flickering book 21 to 41 bps from the price that was narrow once can unprice quiet books. | expected failure: `TestKnownFlickerNearThePriceUnpricesQuietBooks` (`internal/feed`) |
+| [LQ1](variants/format-2/README.md) | One position without a price shields an account | open. By the manual's rule and in `examples/liquidator`, one dollar of a closed market keeps a 10x account open. | None yet |
+| [LQ2](variants/format-2/README.md) | `low` and `high` do not bound the market | open. A price that was 68 bps off had them under 1 bps apart, and the manual advises valuing positions at them. | None yet |
+| [CL300](variants/format-2/README.md) | Retired keys forge the latest price beside an honest endpoint | open. Both SDKs accept it if their checkpoint precedes the handover, and never ask the honest endpoint. | None yet |
+| [CL301](variants/format-2/README.md) | A key in the path of an upstream URL is printed | open. The gateway, `doctor` and `watch` print it. | None yet |
+| [CL302](variants/format-2/README.md) | Clients and gateways ignore `Retry-After` | open. They repeat requests to an endpoint that limits their rate. | None yet |
+| [CL303](variants/format-2/README.md) | `oracle watch A B` does not start once B is delisted | open. It fails although A is listed. | None yet |
+| [CL304](variants/format-2/README.md) | Slow reads fail as stale, and `/v1/pairs` is 503 during a committee change | open. Both showed under load. | None yet |
+| [OP301](variants/format-2/README.md) | The documented rolling restart unprices pairs | open. It left 403 of 4,000 pairs priced. | None yet |
+| [OP302](variants/format-2/README.md) | `oracle members` ranks a member without any source as the best | open. Such a member has no deviation. | None yet |
+| [SO302](variants/format-2/README.md) | A crash with wide spreads has no price | open. With spreads of 150 bps, 20 of 20 rounds are `no_price`. | None yet |
+| [SO303](variants/format-2/README.md) | Errors of 95 bps with 4,000 polled books | open. It was seen without a fault on an overloaded machine, and is not traced. | None yet |
+| [CO300](variants/format-2/README.md) | One Byzantine member of 5% slows a LAN | open. The price age rose from about 150 ms to 600 to 1,150 ms on an overloaded machine. It is not traced. | None yet |
+| [DB1](variants/format-2/README.md) | One unpriced pair hides the dashboard's "At risk" alert | open. The banner does not change when members stop down to a bare quorum. | None yet |
+| [DB2](variants/format-2/README.md) | The dashboard selects the wrong pair, and has unclear messages | open. An exact symbol does not rank first, a handover changes the selected pair, a new gateway shows contradicting states, and the Reveals panel names no pair. | None yet |
+| [LB1](variants/format-2/README.md) | The lab undercounts misses | open. It counts no missed liquidation while a pair is unpriced, and drops skewed rounds from those due. | None yet |
 
 ## Fixed
 
@@ -472,3 +486,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO270](bug-SO270-outdated-spread-supersedes-healthy-books.md) | an outdated spread supersedes healthy books | fixed | `TestOutdatedSpreadSupersedesNoHealthyBooks` (`internal/feed`) |
 | [SO273](bug-SO273-negative-sizes-prove-an-error.md) | negative sizes make an error a proven order | fixed | `TestNegativeSizesProveNoOrder` (`internal/feed`) |
 | [T1](bug-T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |
+| [OP300](logging.md) | A validator stopped voting, and ignored SIGTERM, when its log could not be written | fixed | `TestValidatorVotesAndExitsWhileItsLogCannotBeWritten` (`test`) |
+| OP303 | The documented backup omitted a `key.json` that is a symbolic link | fixed | `TestHomeBackupStartsAValidatorWithAPolicySeedsAndALinkedKey` (`test/operations`) |
+| [SO16b](bug-SO16b-kraken-size-changes.md) | A cancellation at Kraken repeats the last timestamp, and unpriced a thin pair | fixed | `TestCancellationWithTheLastTimestampShowsNoDelay` (`internal/feed`) |
+| [SO300](cached-polls-and-slow-saves.md) | Polls ignored the `Age` header, and a certified price was 462 bps off | fixed | `TestCachedResponsesSetNoLatePrice` (`internal/feed`) |
+| [SO301](cached-polls-and-slow-saves.md) | `quotes.bin` was never saved while rounds took over 3/4 of the period | fixed | `TestHistoryIsSavedWhileRoundsLeaveNoPause` (`internal/feed`) |
