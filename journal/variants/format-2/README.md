@@ -28,3 +28,12 @@ It also has the four commits of fixes that the product got after 9cdf2d5.
 7. Run the upgrade of 120 validators through a freeze and a crash, as the series' `docs/lab.md` describes. Time it against 9cdf2d5, and update the README, the changelog and the guarantees.
 
 [draft-docs.md](draft-docs.md) has changelog entries, upgrade steps and bug states for the merged series. They are drafts, and do not describe the product.
+
+## Known defects of the restarts
+
+In the simulator, 5,000 random seeds had 2,346 restarts and no safety violation, but only one truncation.
+
+- Seed 3833 halts, and seeds 381, 2100, 3166 and 4977 have a late or skipped round. None is traced.
+- Clock steps lose rounds in eight tests. About 20 other tests of the protocol fail, one of them on inclusion.
+- By reading, the upgrade of a chain of over 120 rounds halts until the store supplies the tip. The migration of the log has no passing test.
+- The simulator now keeps lost logs beside clock steps below a third of the weight, which is less strict than at 9cdf2d5.

@@ -305,3 +305,34 @@ KP19 | assumption | A copy is fenced only in the instance of its start | TestCop
 5. signing/format1.go has no passing test. Record 9cdf2d5's log writes, and rewrite replica/upgrade_test.go.
 6. Unit tests of package restart and the new signing files; scripted scenarios (power loss timing, rolling restarts, 1 s periods, truncation, 120 members); the deleted override schedules; `make long mutate`; an exhaustive check of the base rule; docs/tuning.md; a review by someone else.
 7. Decide on CHECK.md's rule 3 after item 4: a restart of a needed member in mid-round loses that round.
+
+# Area: lab
+
+# Notes of lab
+
+## Changelog
+- `examples/liquidator` liquidates an account that is insolvent at every price within its bounds. Upgrade step: an engine that skips accounts with an unpriced position should adopt the rule in docs/sdk.md. In the example's package, `Round.Prices` is now `Round.Quotes` (`engine.NewRound`), opening and true prices are `float64`, and `UnpricedCount` is `UnboundedCount`.
+- The devnet and all scenarios run default validators. Upgrade step: delete `widen_thin_pairs` from scenario files. The devnet prints `N/400 pairs firm, M bounded` (README.md line 17 needs a real line).
+- `oracle-lab` counts missed liquidations in every scheduled round, with or without a price, and rounds with clocks up to 15 s off are due. report.json gains `firm_fraction`, `bounded_fraction`, `wrong_prices`, `wrong_bounds` and `liquidations` (also per fault), `bounds_miss_bps`, `staleness_ms`, `remargin_ms`, `restarts` and `format_1_rounds`. Scenarios gain the fault `upgrade`, with `--old-oracle`. Check an older history with the release that recorded it.
+- `oracle-check` verifies both formats, and has the rows `history` and `bounds`.
+
+## Assumption
+The liquidation rule assumes that collateral without an upper bound is worth at most twice its last one.
+
+## Glossary
+- **Bounded** (lab): a result that is firm, or has bounds at most 5% apart with evidence at most 4 minutes old.
+- **Staleness**: the age of a pair's newest usable result at a client, over all instants.
+
+## Findings
+- The lab counts no miss without a price, and drops skewed rounds | fixed | Both now count | TestInsolventAccountIsMissedInEachRoundWithoutAUsableResult, TestMutatedHistories ("clocks 30 periods apart")
+
+## Ambiguities in docs/formats.md
+1. "Reports that support L": say that L is the majority's value, before the quorum step and before encoding.
+2. `last_priced_round` counts an uncertified base as priced, although that round is `unknown` and JSON withholds its results.
+3. The restart vote on a format 1 base uses format 2's tag and scope.
+4. `next_round` of a 410 when the next chain round is an uncertified base (the check accepts either).
+
+## Remaining
+- Restart handling in both judges is tested only on constructed records; the check's path for a served uncertified base only by the vector's certificate. The lab's secrecy check does not separate incarnations at one height. Both judges report a served round that a restart orphans as a `durability` violation, also after a third of the disks is lost.
+- Unchanged limits that will probably fail with default validators and honest counting: `no_price_fraction`/`no_price_rounds` in the five former widen_thin_pairs scenarios, `missed_liquidations = 0` in market scenarios, and the check's `coverage`, `warm-up` and `cold-start` (99.9% firm). The check's `abstention` row forbids any estimate with one live vendor.
+- test/operations/devnet_test.go accepts any firm and bounded count: require a bounded floor once fusion lands.
