@@ -32,15 +32,15 @@ func TestBoundsRoundOutwardToTheNearestPrice(t *testing.T) {
 	})
 }
 
-// reportGroup is one report of count members.
-type reportGroup struct {
+// boundsGroup is one report of count members.
+type boundsGroup struct {
 	count    int
 	estimate string
 	bounds   chain.Bounds
 }
 
-// aggregateGroups returns the result of one pair in a committee of 120 equal members.
-func aggregateGroups(groups ...reportGroup) chain.Result {
+// aggregateBoundsGroups returns the result of one pair in a committee of 120 equal members.
+func aggregateBoundsGroups(groups ...boundsGroup) chain.Result {
 	var reveals []*chain.Reveal
 	for _, group := range groups {
 		report := chain.NewExactReport([]chain.Price{parsePrice(group.estimate)})
@@ -56,7 +56,7 @@ func TestFirmPriceNeedsBothBoundsAndRecentEvidence(t *testing.T) {
 	for bounds, isFirm := range map[chain.Bounds]bool{{Lower: 50, Upper: 50, Age: 180}: true,
 		{Lower: 51}: false, {Upper: 51}: false, {Age: 181}: false,
 		{Lower: chain.Unbounded}: false, {Upper: chain.Unbounded}: false, {Age: chain.UnknownAge}: false} {
-		result := aggregateGroups(reportGroup{81, "100", bounds})
+		result := aggregateBoundsGroups(boundsGroup{81, "100", bounds})
 		require.Equal(t, bounds, result.Bounds)
 		require.Equal(t, isFirm, result.IsPriced(), "%+v", bounds)
 	}
@@ -65,14 +65,14 @@ func TestFirmPriceNeedsBothBoundsAndRecentEvidence(t *testing.T) {
 func TestFrozenFirmPriceNeedsFortyTwoMisledMembers(t *testing.T) {
 	const faultyCount = 39
 	for staleCount := 22; staleCount <= 42; staleCount++ {
-		result := aggregateGroups(reportGroup{faultyCount + staleCount, "100", chain.Bounds{}},
-			reportGroup{120 - faultyCount - staleCount, "95", chain.Bounds{Lower: 10, Upper: 190}})
+		result := aggregateBoundsGroups(boundsGroup{faultyCount + staleCount, "100", chain.Bounds{}},
+			boundsGroup{120 - faultyCount - staleCount, "95", chain.Bounds{Lower: 10, Upper: 190}})
 		require.Equal(t, staleCount == 42, result.IsPriced(), "%d stale members", staleCount)
 	}
 }
 
 func TestOnlySupportersDateABound(t *testing.T) {
-	result := aggregateGroups(reportGroup{39, "100", chain.Bounds{}}, reportGroup{40, "100", chain.Bounds{Age: 175}},
-		reportGroup{41, "100", chain.Bounds{Lower: 200, Upper: 200, Age: 1}})
+	result := aggregateBoundsGroups(boundsGroup{39, "100", chain.Bounds{}}, boundsGroup{40, "100", chain.Bounds{Age: 175}},
+		boundsGroup{41, "100", chain.Bounds{Lower: 200, Upper: 200, Age: 1}})
 	require.Equal(t, chain.Bounds{Age: 175}, result.Bounds)
 }

@@ -131,7 +131,7 @@ func (d *driver) performOutput(output *replica.Output) error {
 	if err := d.writeLog(output.PrecedingRecords, false); err != nil {
 		return fmt.Errorf("write the write-ahead log: %w", err)
 	}
-	if err := d.storeRounds(output); err != nil {
+	if err := d.storeChain(output); err != nil {
 		return err
 	}
 	if err := d.writeLog(output.Records, output.ResetLog); err != nil {
@@ -152,7 +152,7 @@ func (d *driver) performOutput(output *replica.Output) error {
 	if output.SampleAt != 0 {
 		d.feed.ExpectSample(d.origin.Add(output.SampleAt))
 	}
-	if len(output.Rounds) > 0 || len(output.Committees) > 0 {
+	if len(output.Rounds) > 0 || len(output.Committees) > 0 || output.Truncation != nil {
 		d.status.invalidate()
 		d.updateFeedPairs()
 	}
@@ -179,12 +179,32 @@ func (d *driver) exemptReplies(output *replica.Output) {
 	}
 }
 
-func (d *driver) storeRounds(output *replica.Output) error {
+// storeChain durably applies the committees, the truncation, the rounds and the certificates of output, in that order.
+func (d *driver) storeChain(output *replica.Output) error {
 	for _, committee := range output.Committees {
 		if err := d.store.PutCommittee(committee); err != nil {
 			return fmt.Errorf("store committee %s: %w", committee.Hash(), err)
 		}
 	}
+	if truncation := output.Truncation; truncation != nil {
+		d.logger.Warn("a restart drops stored rounds from the chain", "latest_round", d.store.LatestHeader().Round,
+			"base_height", truncation.Height)
+		if err := d.store.Truncate(truncation.Height); err != nil {
+			return fmt.Errorf("truncate the chain to height %d: %w", truncation.Height, err)
+		}
+	}
+	if err := d.storeRounds(output); err != nil {
+		return err
+	}
+	for _, certified := range output.Certificates {
+		if err := d.store.PutCertificate(&certified.Header, &certified.Certificate); err != nil {
+			return fmt.Errorf("store the certificate of round %d: %w", certified.Header.Round, err)
+		}
+	}
+	return nil
+}
+
+func (d *driver) storeRounds(output *replica.Output) error {
 	if len(output.Rounds) == 0 {
 		return nil
 	}

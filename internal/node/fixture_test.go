@@ -33,7 +33,8 @@ const testTimeout = 30 * time.Second
 
 // scriptedMachine returns the outputs that a test queues, and records its inputs.
 type scriptedMachine struct {
-	config replica.Config
+	acceptances []chain.Hash
+	config      replica.Config
 
 	mutex     sync.Mutex
 	status    replica.Status
@@ -251,4 +252,6 @@ func mustMarshal(t testing.TB, message proto.Message) []byte {
 	return data
 }
 
-func (m *scriptedMachine) AcceptDataLoss(chain.Hash) {}
+func (m *scriptedMachine) AcceptDataLoss(committeeHash chain.Hash) {
+	m.update(func() { m.acceptances = append(m.acceptances, committeeHash) })
+}

@@ -264,7 +264,7 @@ func TestAcceptedLossOfTheNewestRoundMakesItAnOrphan(t *testing.T) {
 
 func TestSnapshotsOfAllHomesLoseNoRoundOfTheGateway(t *testing.T) {
 	t.Parallel()
-	n, members, gateway := launchWithGateway(t)
+	_, members, gateway := launchWithGateway(t)
 	hash, latestRound := rollBackAcrossAHandover(members, members, gateway)
 	for _, member := range members {
 		member.runBlock("Old snapshot or backup", 0)

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/p2p"
@@ -132,7 +133,7 @@ func (n *oldNetwork) recordOldRounds(id int) {
 
 // requireIntactHistory reads the rounds of both formats from every node, and audits oldRound on those that stored it with its reveals.
 func (n *oldNetwork) requireIntactHistory(oldRound uint64, auditedIDs ...int) {
-	newRound := n.waitForNewRound(chain.Format2, 4)
+	newRound := n.waitForNewRound(chain.FormatVersion, 4)
 	require.Contains(n.t, n.oldRounds, oldRound)
 	for id := range n.manifest.Nodes {
 		for number, expected := range n.oldRounds {
@@ -207,7 +208,7 @@ func TestUpgradeDuringARound(t *testing.T) {
 				n.recordOldRounds(2 + index)
 				killProcess(t, process)
 				n.startValidator("oracle", 2+index)
-				n.waitForNewRound(chain.Format2, 3+index)
+				n.waitForNewRound(chain.FormatVersion, 3+index)
 			}
 			n.waitForScriptOutput(doctorScript, `ok +releases +\S+ has weight 4\n`)
 			n.requireIntactHistory(oldRound, 0, 1, 2, 3, gatewayID)
@@ -239,7 +240,7 @@ func TestUpgradeWithAQuorumThatNeedsAValidatorFromACheckpoint(t *testing.T) {
 	n.startValidator("oracle", 0)
 	n.startValidator("oracle", 1)
 	n.startValidator("oracle", 3, "--checkpoint late.json")
-	n.waitForNewRound(chain.Format2, 3)
+	n.waitForNewRound(chain.FormatVersion, 3)
 	n.startValidator("oracle", 2)
 	n.requireIntactHistory(oldRound, 0, gatewayID)
 	n.runScript(fmt.Sprint("oracle history ETH-USD --no-checkpoint --from 1 --to ", oldRound, n.formatReaderFlags(gatewayID)))

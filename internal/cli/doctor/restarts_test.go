@@ -14,12 +14,12 @@ func TestRestartCheckFailsOnlyForALostLogDuringAHalt(t *testing.T) {
 		severity Severity
 		detail   string
 	}{
-		{schema.Status{Incarnation: 7, FenceRound: 6}, SeverityOK, "incarnation 7"},
-		{schema.Status{IsFenced: true, FenceRound: 9}, SeverityWarning, "fenced through round 9"},
-		{schema.Status{RestartRound: 10}, SeverityWarning, "restart at round 10"},
+		{schema.Status{RestartStatus: schema.RestartStatus{Incarnation: 7, FenceRound: 6}}, SeverityOK, "incarnation 7"},
+		{schema.Status{RestartStatus: schema.RestartStatus{IsFenced: true, FenceRound: 9}}, SeverityWarning, "fenced through round 9"},
+		{schema.Status{RestartStatus: schema.RestartStatus{RestartRound: 10}}, SeverityWarning, "restart at round 10"},
 		{schema.Status{LastOrphanRound: 5}, SeverityWarning, "the last being round 5"},
-		{schema.Status{LostThroughRound: 9, NeedsDataLossAcceptance: true}, SeverityWarning, "votes through round 9"},
-		{schema.Status{LostThroughRound: 9, NeedsDataLossAcceptance: true, Stale: true}, SeverityFailure, "accept-data-loss"},
+		{schema.Status{RestartStatus: schema.RestartStatus{LostThroughRound: 9, NeedsDataLossAcceptance: true}}, SeverityWarning, "votes through round 9"},
+		{schema.Status{RestartStatus: schema.RestartStatus{LostThroughRound: 9, NeedsDataLossAcceptance: true}, Stale: true}, SeverityFailure, "accept-data-loss"},
 	} {
 		finding := (&examination{status: &test.status}).checkRestarts(t.Context())
 		require.Equal(t, test.severity, finding.Severity, finding.Detail)

@@ -294,7 +294,7 @@ func TestMutatedRounds(t *testing.T) {
 	certifyResult := func(change func(*chain.Result)) func(*fixture, *AuditInput) {
 		return func(f *fixture, input *AuditInput) {
 			change(&input.Round.Results[1])
-			input.Round.Header.ResultsRoot = chain.NewResultTree(chain.Format2, input.Committee, input.Round.Results).Root()
+			input.Round.Header.ResultsRoot = chain.NewResultTree(chain.FormatVersion, input.Committee, input.Round.Results).Root()
 			input.Round.Certificate = f.builder.Certify(&input.Round.Header, chain.Finalize, 5)
 		}
 	}
