@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -78,6 +79,9 @@ func (r Result) IsPriced() bool { return r.Price != NoPrice }
 
 // HasQuorum reports whether a quorum gave an estimate for the pair.
 func (r Result) HasQuorum() bool { return r.IsPriced() || r.Estimate != NoPrice }
+
+// Median returns the median of a quorum's reports, firm or not, in either format, or NoPrice.
+func (r Result) Median() Price { return cmp.Or(r.Estimate, r.Price) }
 
 // HasBounds reports whether the result has both bounds.
 func (r Result) HasBounds() bool { return r.LowerBound() != NoPrice && r.UpperBound() != NoPrice }

@@ -32,6 +32,7 @@ func (s *Server) serveAverage(w http.ResponseWriter, r *request) error {
 		return store.ErrNotPublished
 	}
 	averager, wasListed := chain.NewAverager(s.options.Genesis, pair, fromMs, toMs), false
+	cacheControl := cacheForever
 	for index := range span.count {
 		err := s.workers.RunStep(r.Context(), func() error {
 			round, committee, err := s.rounds.readRound(span.getHeight(index))
@@ -42,10 +43,12 @@ func (s *Server) serveAverage(w http.ResponseWriter, r *request) error {
 			if pairIndex >= 0 {
 				price, wasListed = round.Results[pairIndex].Price, true
 			}
-			if !round.IsCertified() {
-				price = chain.NoPrice
+			if round.IsCertified() {
+				averager.AddRound(&round.Header, price, pairIndex >= 0)
+			} else {
+				averager.AddUncertifiedRound(&round.Header)
+				cacheControl = cacheNever
 			}
-			averager.AddRound(&round.Header, price, pairIndex >= 0)
 			return nil
 		})
 		if err != nil {
@@ -57,6 +60,6 @@ func (s *Server) serveAverage(w http.ResponseWriter, r *request) error {
 			return err
 		}
 	}
-	writeBody(w, contentJSON, cacheForever, encodeJSON(averager.ComputeAverage()))
+	writeBody(w, contentJSON, cacheControl, encodeJSON(averager.ComputeAverage()))
 	return nil
 }

@@ -21,6 +21,7 @@ paths:
         - &minRound {$ref: "#/components/parameters/MinRound"}
         - &pairs {$ref: "#/components/parameters/Pairs"}
         - &format {$ref: "#/components/parameters/Format"}
+        - &proof {$ref: "#/components/parameters/Proof"}
       responses:
         "200": &round
           description: The round
@@ -32,8 +33,8 @@ paths:
   /v1/rounds/{round}:
     get:
       operationId: getRound
-      summary: One round; 404 not_published for a future one, 410 skipped for a gap
-      parameters: [&pathRound {$ref: "#/components/parameters/Round"}, *pairs, *format]
+      summary: One round; 404 not_published for a future one, 410 skipped or unknown for a gap
+      parameters: [&pathRound {$ref: "#/components/parameters/Round"}, *pairs, *format, *proof, &treeSize {$ref: "#/components/parameters/TreeSize"}]
       responses: {"200": *round, default: *error}
   /v1/rounds:
     get:
@@ -47,6 +48,8 @@ paths:
         - *pairs
         - *format
         - &transcripts {$ref: "#/components/parameters/Transcripts"}
+        - *proof
+        - *treeSize
       responses:
         "200":
           description: The rounds in order; none if from is in the future
@@ -76,6 +79,8 @@ paths:
         - &timeMs {name: time_ms, in: query, description: "The newest round whose timestamp is at most this, with its successor as proof", schema: *time}
         - *minRound
         - {name: last_priced, in: query, description: "Return the newest priced result up to that round, also of a delisted pair", schema: {type: boolean, default: false}}
+        - *proof
+        - *treeSize
       responses:
         "200": {description: The result, content: {application/json: {schema: {$ref: "#/components/schemas/Price"}}}}
         "304": *notModified
@@ -84,7 +89,7 @@ paths:
     get:
       operationId: getRate
       summary: A cross rate from one or two pairs of one round, with their proofs
-      parameters: [*pair, *queryRound, *timeMs, *minRound]
+      parameters: [*pair, *queryRound, *timeMs, *minRound, *proof, *treeSize]
       responses:
         "200": {description: The rate, content: {application/json: {schema: {$ref: "#/components/schemas/CrossRate"}}}}
         "304": *notModified
@@ -104,7 +109,7 @@ paths:
     get:
       operationId: listPairs
       summary: The listed pairs, pending listings and delistings, and the delisted pairs
-      parameters: [*minRound]
+      parameters: [*minRound, *proof]
       responses:
         "200": {description: The pairs as of the latest round, content: {application/json: {schema: {$ref: "#/components/schemas/PairList"}}}}
         default: *error
@@ -143,6 +148,7 @@ paths:
         - *pairs
         - *format
         - *transcripts
+        - *proof
         - {name: Last-Event-ID, in: header, description: Resume after this round; overrides from, schema: *count}
       responses:
         "200":
@@ -160,6 +166,56 @@ paths:
         - {name: to, in: query, description: Inclusive; by default the latest round, schema: {type: integer, minimum: 1}}
       responses:
         "200": {description: The statistics, content: {application/json: {schema: {$ref: "#/components/schemas/StatsReport"}}}}
+        default: *error
+  /v1/history/{tree_size}/{index}:
+    get:
+      operationId: getHistoryProof
+      summary: The inclusion proof of one header in the history tree of a later one
+      parameters:
+        - {name: tree_size, in: path, required: true, description: "The later header's height / 2 - 1", schema: {type: integer, minimum: 1}}
+        - {name: index, in: path, required: true, description: "The earlier header's height / 2 - 1", schema: *count}
+      responses:
+        "200": {description: The proof, content: {application/json: {schema: &historyProof {$ref: "#/components/schemas/HistoryProof"}}}}
+        default: *error
+  /v1/history/leaves:
+    get:
+      operationId: getHistoryLeaves
+      summary: The last leaves of a history tree, and the frontier before them
+      parameters:
+        - {name: to, in: query, required: true, description: The size of the tree, schema: {type: integer, minimum: 1}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 4096, default: 4096}}
+      responses:
+        "200": {description: The window, content: {application/json: {schema: &historyWindow {$ref: "#/components/schemas/HistoryWindow"}}}}
+        default: *error
+  /v1/restarts:
+    get:
+      operationId: listRestarts
+      summary: The first header of each incarnation, up to 256
+      parameters: [{name: after, in: query, description: Only incarnations above this round, schema: *count}]
+      responses:
+        "200":
+          description: The headers in order
+          content:
+            application/json: {schema: {type: object, required: [restarts], properties: {restarts: {type: array, items: *header}}}}
+        default: *error
+  /v1/orphans:
+    get:
+      operationId: listOrphans
+      summary: Up to 256 certified rounds that this node holds and a restart has dropped from the chain
+      parameters: [{name: after, in: query, description: Only rounds above this one, schema: *count}]
+      responses:
+        "200":
+          description: The headers by increasing round
+          content:
+            application/json: {schema: {type: object, required: [orphans], properties: {orphans: {type: array, items: *header}}}}
+        default: *error
+  /v1/orphans/{hash}:
+    get:
+      operationId: getOrphan
+      summary: One such round and its transcript
+      parameters: [{name: hash, in: path, required: true, schema: *hash}]
+      responses:
+        "200": {description: Two frames, content: {application/vnd.pico-oracle.frames.v1: *frames}}
         default: *error
   /v1/evidence:
     get:
@@ -222,7 +278,9 @@ paths:
 components:
   parameters:
     Round: {name: round, in: path, required: true, schema: {type: integer, minimum: 1}}
-    MinRound: {name: min_round, in: query, description: "Answer 503 behind instead of an older round. An answer that skips this round has its certified header in the field Oracle-Min-Round", schema: *count}
+    MinRound: {name: min_round, in: query, description: Answer 503 behind instead of an older round, schema: *count}
+    Proof: {name: proof, in: query, description: "Add history to a latest value or stream event, and uncertified bases to a range or stream", schema: {type: boolean, default: false}}
+    TreeSize: {name: tree_size, in: query, description: Add history_proof for the answer's last header in the tree of this size. JSON only., schema: *count}
     Pairs:
       name: pairs
       in: query
@@ -247,14 +305,22 @@ components:
                   code:
                     type: string
                     enum: [bad_request, not_found, method_not_allowed, not_published, unknown_pair, never_priced, skipped, pruned,
-                      delisted, no_round, syncing, behind, stale, overloaded, unavailable, before_first_round, fork]
+                      delisted, no_round, syncing, behind, stale, overloaded, unavailable, before_first_round, fork, unknown]
                   message: {type: string}
-                  next_round: {type: integer, description: "With the code skipped, the first published round after the gap. With pruned, the first round that this node holds"}
+                  next_round: {type: integer, description: "With the code skipped or unknown, the first round of the chain after the gap. With pruned, the first round that this node holds"}
   schemas:
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
     Bitmap: {type: string, pattern: "^([0-9a-f]{2})+$", description: Member i is bit i%8 of byte i/8}
     BLSSignature: {type: string, pattern: "^[0-9a-f]{96}$"}
     Decimal: {type: string, pattern: &decimalPattern "^[0-9]+(\\.[0-9]+)?$"}
+    HistoryProof:
+      type: object
+      required: [leaf, path]
+      properties: {leaf: *hash, path: &hashes {type: array, items: *hash}}
+    HistoryWindow:
+      type: object
+      required: [frontier, leaves]
+      properties: {frontier: *hashes, leaves: *hashes}
     CertifiedHeader:
       type: object
       required: [format_version, network_id, height, round, previous_round, previous_hash, timestamp_ms, committee_hash, next_committee_hash,
@@ -276,18 +342,22 @@ components:
         counted: *bitmap
         suspected: *bitmap
         results_root: *hash
+        incarnation: {type: integer, description: The round of the chain's newest restart; absent if there is none}
+        previous_timestamp_ms: *integer
+        history_root: *hash
         hash: *hash
         certificate:
           type: object
           required: [kind, view, signature, signers]
           properties:
-            kind: {type: string, enum: [notarize, finalize]}
+            kind: {type: string, enum: [notarize, finalize, restart], description: The kind restart proves no result}
+            incarnation: *count
             view: *count
             signature: &blsSignature {$ref: "#/components/schemas/BLSSignature"}
             signers: *bitmap
     PairResult:
       type: object
-      description: Only a priced result has price, low, high and counted_weight.
+      description: Only a priced result has price, low, high and counted_weight. Only a result of format 2 has an estimate, bounds or a reason.
       required: [pair, status]
       properties:
         pair: {type: string}
@@ -296,7 +366,15 @@ components:
         low: *decimal
         high: *decimal
         counted_weight: *count
-        merkle_path: {type: array, items: *hash, description: Siblings from the leaf upwards; absent in a whole round}
+        estimate: *decimal
+        lower_bound: *decimal
+        upper_bound: *decimal
+        evidence_age_ms: *integer
+        reason: {type: string, enum: [market_closed, no_sources, too_uncertain, too_few_reveals]}
+        last_priced_round: {type: integer, description: "With no_price, the newest round of this listing that has a price"}
+        merkle_path: {type: array, items: *hash, description: The proof against results_root; absent in a whole round}
+        pair_index: {type: integer, default: 0, description: The leaf of a merkle_path of format 1}
+        pair_count: {type: integer, description: The number of leaves for a merkle_path of format 1}
     Round:
       allOf:
         - *header
@@ -304,6 +382,9 @@ components:
           required: [prices]
           properties:
             prices: {type: array, items: &result {$ref: "#/components/schemas/PairResult"}}
+            history_frontier: *hashes
+            history: *historyWindow
+            history_proof: *historyProof
             stale: &stale {type: boolean, description: "Present for the latest value, in stream events, and with time_ms, where it applies to that time"}
     Price:
       allOf:
@@ -313,6 +394,8 @@ components:
           required: [merkle_path]
           properties:
             next: *header
+            history: *historyWindow
+            history_proof: *historyProof
             last_listed_round: {type: integer, description: Present if the pair is delisted}
             stale: *stale
     CrossRate:
@@ -324,6 +407,8 @@ components:
             prices: {type: array, items: *result}
             next: *header
             stale: *stale
+            history: *historyWindow
+            history_proof: *historyProof
             rate:
               type: object
               description: Absent if a leg is no_price
@@ -353,7 +438,7 @@ components:
           items:
             type: object
             required: [from_ms, to_ms, reason]
-            properties: {from_ms: *integer, to_ms: *integer, reason: {type: string, enum: [before_first_round, not_listed, no_price, skipped, stale]}}
+            properties: {from_ms: *integer, to_ms: *integer, reason: {type: string, enum: [before_first_round, not_listed, no_price, skipped, stale, unknown]}}
     PairList:
       allOf:
         - *header
@@ -361,6 +446,7 @@ components:
           required: [pairs, stale]
           properties:
             stale: *stale
+            history: *historyWindow
             pairs:
               type: array
               items:
@@ -382,7 +468,7 @@ components:
         seal:
           type: object
           required: [height, parent_hash, round, commits]
-          properties: {height: *count, parent_hash: *hash, round: *count, commits: &commits {type: array, items: {$ref: "#/components/schemas/Commit"}}}
+          properties: {height: *count, incarnation: *count, parent_hash: *hash, round: *count, commits: &commits {type: array, items: {$ref: "#/components/schemas/Commit"}}}
         reveals:
           type: array
           items:
@@ -395,6 +481,8 @@ components:
               sampled_at_ms: *integer
               approvals: {type: array, items: *hash}
               prices: {type: array, description: In pair order; null is an abstention, items: {type: string, nullable: true, pattern: *decimalPattern}}
+              bounds: {type: array, description: "The codes of the lower distance, the upper distance and the age", items: {type: string, pattern: "^[0-9a-f]{6}$"}}
+              closed: *bitmap
     Committee:
       type: object
       required: [protocol_version, previous_hash, expiry_round, members, pairs]
@@ -403,6 +491,12 @@ components:
         previous_hash: *hash
         expiry_round: *count
         pairs: {type: array, items: {type: string}}
+        pair_ids: {type: array, items: *count}
+        tolerances_bps: {type: array, items: *count}
+        former_pairs:
+          type: array
+          items: {type: object, required: [pair, pair_id, committee_hash], properties: {pair: {type: string}, pair_id: *count, committee_hash: *hash}}
+        bls_key_sum: &blsPublicKey {type: string, pattern: "^[0-9a-f]{192}$"}
         members:
           type: array
           items:
@@ -412,13 +506,15 @@ components:
               name: {type: string}
               weight: *count
               public_key: *hash
-              bls_public_key: {type: string, pattern: "^[0-9a-f]{192}$"}
+              bls_public_key: *blsPublicKey
               proof_of_possession: *blsSignature
     Evidence:
       type: object
       description: Two conflicting commits, or two conflicting votes, of one member
       required: [committee_hash, height, member_index]
       properties:
+        format_version: *count
+        incarnation: *count
         committee_hash: *hash
         height: *count
         member_index: *count

@@ -18,6 +18,7 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 	t.Parallel()
 	network := newEventfulNetwork()
 	node := network.StartNode(t, apitest.NodeOptions{})
+	orphan := truncateAndRestart(t, network, node)
 	for _, evidence := range network.NewEvidence() {
 		require.NoError(t, node.Store.PutEvidence(evidence))
 	}
@@ -27,12 +28,17 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 
 	examples := map[string][]string{
 		"/v1/rounds/latest": {"/v1/rounds/latest", "/v1/rounds/latest?pairs=BTC-USD,T4-USD,NOPE-USD",
-			"/v1/rounds/latest?format=binary", "/v1/rounds/latest?min_round=99"},
-		"/v1/rounds/{round}":         {"/v1/rounds/1", "/v1/rounds/6", "/v1/rounds/99"},
-		"/v1/rounds/{round}/reveals": {"/v1/rounds/2/reveals", "/v1/rounds/9/reveals"},
-		"/v1/prices/{pair}": {"/v1/prices/BTC-USD", "/v1/prices/T1-USD?round=9",
+			"/v1/rounds/latest?format=binary", "/v1/rounds/latest?min_round=99", "/v1/rounds/latest?proof=true"},
+		"/v1/rounds":                      {"/v1/rounds", "/v1/rounds?proof=true&tree_size=7&limit=2", "/v1/rounds?proof=true"},
+		"/v1/pairs":                       {"/v1/pairs", "/v1/pairs?proof=true"},
+		"/v1/history/{tree_size}/{index}": {"/v1/history/1/0", "/v1/history/5/2", "/v1/history/99/2"},
+		"/v1/history/leaves":              {"/v1/history/leaves?to=5", "/v1/history/leaves?to=5&limit=2"},
+		"/v1/orphans/{hash}":              {"/v1/orphans/" + orphan.Header.Hash().String()},
+		"/v1/rounds/{round}":              {"/v1/rounds/1", "/v1/rounds/6", "/v1/rounds/11", "/v1/rounds/99"},
+		"/v1/rounds/{round}/reveals":      {"/v1/rounds/2/reveals", "/v1/rounds/9/reveals"},
+		"/v1/prices/{pair}": {"/v1/prices/BTC-USD?proof=true", "/v1/prices/BTC-USD?round=1&tree_size=5", "/v1/prices/T1-USD?round=9",
 			"/v1/prices/T4-USD", "/v1/prices/T4-USD?last_priced=true", "/v1/prices/T1-USD?time_ms=1800000002500"},
-		"/v1/rates/{pair}":      {"/v1/rates/T1-BTC", "/v1/rates/T1-BTC?time_ms=1800000002500"},
+		"/v1/rates/{pair}":      {"/v1/rates/T1-BTC?proof=true", "/v1/rates/T1-BTC?time_ms=1800000002500"},
 		"/v1/averages/{pair}":   {"/v1/averages/T1-USD?from_ms=1800000000000&to_ms=1800000009000"},
 		"/v1/committees/{hash}": {"/v1/committees/" + network.Tip.Committee.Hash().String()},
 		"/v1/stream":            {"/v1/stream?from=x"},

@@ -5,10 +5,17 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+)
+
+const (
+	pendingCommitteeTimeout      = 2 * time.Second
+	pendingCommitteePollInterval = 50 * time.Millisecond
 )
 
 func (s *Server) servePairs(w http.ResponseWriter, r *request) error {
@@ -23,6 +30,7 @@ func (s *Server) servePairs(w http.ResponseWriter, r *request) error {
 	// One encoding per round is shared by all clients, also by those that do not read.
 	listings := round.listingsJSON.Load()
 	if listings == nil {
+		s.waitForPendingCommittee(r.Context(), &round.Header)
 		index, err := s.history.loadIndex(r.Context())
 		if err != nil {
 			return err
@@ -52,6 +60,18 @@ func (s *Server) servePairs(w http.ResponseWriter, r *request) error {
 		body.writeText(age.getObjectEnd())
 	})
 	return nil
+}
+
+// waitForPendingCommittee returns once the store has the pending committee of header, or after pendingCommitteeTimeout.
+// A node serves a round before it fetches that document.
+func (s *Server) waitForPendingCommittee(ctx context.Context, header *chain.Header) {
+	ctx, cancel := context.WithTimeout(ctx, pendingCommitteeTimeout)
+	defer cancel()
+	for {
+		if _, _, err := s.findUpcomingCommittee(header); err == nil || !ctxtime.Sleep(ctx, pendingCommitteePollInterval) {
+			return
+		}
+	}
 }
 
 // listPairs returns the listed pairs in the committee's order, then the pending ones, and then the delisted ones by name.

@@ -3,8 +3,12 @@ package api_test
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -31,6 +35,24 @@ func TestPairListFollowsAHandover(t *testing.T) {
 		require.Equal(t, round.Header, list.Header)
 		require.Equal(t, expected, fmt.Sprint(list.Pairs))
 	}
+}
+
+func TestPairListWaitsForThePendingCommittee(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(0)
+		server, rounds := openServer(t, network, t.TempDir())
+		defer rounds.Close()
+		pending := network.NewCommittee(0, 4, []string{"NEW-USD"})
+		require.NoError(t, rounds.Append(network.AddRound(chaintest.Options{Approve: pending})))
+		getStatus := func() int {
+			recorder := httptest.NewRecorder()
+			server.ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/pairs", nil))
+			return recorder.Code
+		}
+		require.Equal(t, http.StatusServiceUnavailable, getStatus())
+		time.AfterFunc(time.Second, func() { assert.NoError(t, rounds.PutCommittee(pending)) })
+		require.Equal(t, http.StatusOK, getStatus())
+	})
 }
 
 func TestLastPriceSurvivesDelistingAndRelisting(t *testing.T) {

@@ -78,6 +78,20 @@ func (s *Server) findHeightAtTime(timeMs int64) (uint64, error) {
 type rangeQuery struct {
 	from, limit  uint64
 	fromMs, toMs int64
+	// omitsUncertified starts the span at a certified round, so that only the end of the chain gives an empty page.
+	omitsUncertified bool
+}
+
+// findFirstHeight returns the height of the first round that query selects by number.
+func (s *Server) findFirstHeight(query rangeQuery) (uint64, error) {
+	round, err := s.store.RoundAtOrAfter(query.from)
+	for err == nil && query.omitsUncertified && !round.IsCertified() {
+		round, err = s.store.RoundAtOrAfter(round.Header.Round + 1)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return round.Header.Height, nil
 }
 
 // findSpan reports isFinal if later rounds cannot change the span.
@@ -88,10 +102,8 @@ func (s *Server) findSpan(query rangeQuery) (span heightSpan, isFinal bool, err 
 	if query.fromMs != noTime {
 		firstHeight, err = s.findHeightAtTime(query.fromMs)
 		firstHeight = min(max(firstHeight, firstRoundHeight), latest.Height)
-	} else if first, findErr := s.store.RoundAtOrAfter(query.from); findErr == nil {
-		firstHeight = first.Header.Height
 	} else {
-		err = findErr
+		firstHeight, err = s.findFirstHeight(query)
 	}
 	if err != nil {
 		return span, false, err
@@ -117,6 +129,7 @@ func (s *Server) serveRange(w http.ResponseWriter, r *request) error {
 	}
 	query.limit = r.getInteger("limit", 1, maxRangeRounds, query.limit)
 	selected := r.getRepresentation()
+	query.omitsUncertified = !selected.includesUncertified()
 	r.checkExclusive("from", "from_ms")
 	if query.toMs != noTime && query.fromMs > query.toMs {
 		r.recordError("from_ms is %d, expected at most to_ms, which is %d", query.fromMs, query.toMs)
@@ -143,7 +156,9 @@ func (s *Server) respondWithRange(w http.ResponseWriter, r *request, query range
 		// The round at that time may be one that this node still lacks.
 		return errSyncing
 	}
-	if intactCount, err := s.countIntactRounds(r.Context(), span, selected.pairs); err != nil {
+	intactCount, isSettled, err := s.countIntactRounds(r.Context(), span, selected.pairs)
+	isFinal = isFinal && isSettled
+	if err != nil {
 		// The readers of binary ranges continue after the last round received, and a repair needs the intact ones.
 		if !selected.isBinary || intactCount == 0 {
 			return err
@@ -164,8 +179,10 @@ func (s *Server) respondWithRange(w http.ResponseWriter, r *request, query range
 }
 
 // countIntactRounds returns how many rounds precede the first unreadable one, and its error. Later, an error cannot change the status.
-func (s *Server) countIntactRounds(ctx context.Context, span heightSpan, pairs []string) (intactCount uint64, err error) {
+// isSettled is false at a restart, whose base may still get its own certificate.
+func (s *Server) countIntactRounds(ctx context.Context, span heightSpan, pairs []string) (intactCount uint64, isSettled bool, err error) {
 	var checkedHash chain.Hash
+	isSettled = true
 	for ; intactCount < span.count; intactCount++ {
 		var round *chain.Round
 		var committee *chain.Committee
@@ -180,8 +197,9 @@ func (s *Server) countIntactRounds(ctx context.Context, span heightSpan, pairs [
 		if err != nil {
 			break
 		}
+		isSettled = isSettled && round.IsCertified() && !round.Header.FollowsRestart()
 	}
-	return intactCount, err
+	return intactCount, isSettled, err
 }
 
 // writeRange holds a few chunks at a time, so its memory does not depend on the span.

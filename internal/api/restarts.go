@@ -24,9 +24,11 @@ func checkRequestedRound(number uint64, first *chain.Round) error {
 	}
 }
 
-// includesRound reports whether a range or stream has round. Only a verifier needs an uncertified base, to link the headers.
+// includesUncertified reports whether a range or stream has uncertified bases, which only a verifier needs, to link the headers.
+func (r representation) includesUncertified() bool { return r.isBinary || r.withProof }
+
 func (r representation) includesRound(round *chain.Round) bool {
-	return round.IsCertified() || r.isBinary || r.withProof
+	return round.IsCertified() || r.includesUncertified()
 }
 
 func (s *Server) serveRestarts(w http.ResponseWriter, r *request) error {

@@ -19,6 +19,8 @@ type roundStats struct {
 	committee *chain.Committee
 	// reports is nil if the transcript is missing.
 	reports []reportStats
+	// revision is the store's, from before the round was read.
+	revision uint64
 }
 
 type reportStats struct {
@@ -49,10 +51,11 @@ func computeRoundStats(round, previous *roundReports) *roundStats {
 	previousMedians, previousReports := alignPrevious(round.committee, previous)
 	references := make([]pairReference, len(round.Results))
 	for index, result := range round.Results {
-		references[index] = pairReference{median: result.Price, previousMedian: previousMedians[index]}
-		if result.IsPriced() {
-			mantissa, _ := result.Price.Decimal()
-			references[index].decadeStart = result.Price - chain.Price(mantissa-minMantissa)
+		median := result.Median()
+		references[index] = pairReference{median: median, previousMedian: previousMedians[index]}
+		if median != chain.NoPrice {
+			mantissa, _ := median.Decimal()
+			references[index].decadeStart = median - chain.Price(mantissa-minMantissa)
 			references[index].bpsPerCode = 1e4 / float64(mantissa)
 		}
 	}
@@ -93,7 +96,7 @@ func alignPrevious(committee *chain.Committee, previous *roundReports) (medians 
 	}
 	medians = make([]chain.Price, len(previous.Results))
 	for index, result := range previous.Results {
-		medians[index] = result.Price
+		medians[index] = result.Median()
 	}
 	return align(medians), reports
 }

@@ -27,7 +27,7 @@ func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
 	if r.err != nil {
 		return r.err
 	}
-	latest := s.store.LatestHeader().Round
+	latest := s.getServedHeader().Round
 	to = min(cmp.Or(to, latest), latest)
 	limit := uint64(s.options.Limits.MaxStatsRounds)
 	if !r.query.Has("from") {
@@ -103,9 +103,11 @@ func (s *Server) findRoundSpan(from, to uint64) (heightSpan, error) {
 func (s *Server) loadRoundStats(ctx context.Context, span heightSpan) ([]*roundStats, error) {
 	list := make([]*roundStats, span.count)
 	var previous *roundReports
+	revision := s.store.GetRevision()
 	for index := range list {
 		height := span.getHeight(uint64(index))
-		if cached, ok := s.roundStats.Get(height); ok && cached.header.PreviousRound >= s.store.FirstRetainedRound() {
+		cached, isCached := s.roundStats.Get(height)
+		if isCached && cached.revision == revision && cached.header.PreviousRound >= s.store.FirstRetainedRound() {
 			list[index], previous = cached, nil
 			continue
 		}
@@ -120,6 +122,7 @@ func (s *Server) loadRoundStats(ctx context.Context, span heightSpan) ([]*roundS
 				return err
 			}
 			list[index] = computeRoundStats(current, previous)
+			list[index].revision = revision
 			if current.reports != nil && previous != nil && previous.reports != nil {
 				s.roundStats.Add(height, list[index])
 			}

@@ -31,7 +31,7 @@ const defaultProposalLifetime = 7 * 24 * time.Hour
 const revocationMargin = 3 * time.Second
 
 func newCommitteeCommand() *cobra.Command {
-	return newCommandGroup("committee", "Change members, weights, keys and pairs, through a running validator",
+	return newCommandGroup("committee", "Change members, weights, keys, pairs and tolerances, through a running validator",
 		newProposeCommand(), newDiffCommand(), newApproveCommand(), newRevokeCommand(), newCommitteeStatusCommand())
 }
 
@@ -63,7 +63,7 @@ func attachAdminSession(command *cobra.Command, run func(session *adminSession, 
 
 func newProposeCommand() *cobra.Command {
 	var change membership.Change
-	var recordFiles, weights []string
+	var recordFiles, weights, tolerances []string
 	var outputFile string
 	command := &cobra.Command{
 		Use:   "propose",
@@ -72,7 +72,8 @@ func newProposeCommand() *cobra.Command {
 			"The same change and --expiry-round give the same hash on every machine.",
 		Example: "  oracle committee propose --home DIR --add erin.json --weight erin=10 --remove dave\n" +
 			"  oracle committee propose --home DIR --remove alice --add alice-new-key.json\n" +
-			"  oracle committee propose --home DIR --add-pair SOL-USD --remove-pair LUNA-USD",
+			"  oracle committee propose --home DIR --add-pair SOL-USD --remove-pair LUNA-USD\n" +
+			"  oracle committee propose --home DIR --tolerance SOL-USD=100",
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -81,6 +82,8 @@ func newProposeCommand() *cobra.Command {
 	flags.StringSliceVar(&weights, "weight", nil, "set weights, as `NAME=WEIGHT`; every new name needs one")
 	flags.StringSliceVar(&change.AddedPairs, "add-pair", nil, "list these `pairs`")
 	flags.StringSliceVar(&change.RemovedPairs, "remove-pair", nil, "delist these `pairs`")
+	flags.StringSliceVar(&tolerances, "tolerance", nil,
+		"set how far the bounds of a firm price may be from it, as `PAIR=BPS`; a new pair has 50 basis points")
 	flags.Var((*decimalFlag)(&change.ExpiryRound), "expiry-round",
 		"the latest activation `round` (default: the first epoch start after 7 days)")
 	flags.StringVar(&outputFile, "out", "proposal.json", "the `file` to create")
@@ -89,7 +92,10 @@ func newProposeCommand() *cobra.Command {
 			expiry := time.Now().Add(defaultProposalLifetime)
 			change.ExpiryRound = session.genesis.ActivationRound(session.genesis.RoundAt(expiry.UnixMilli()))
 		}
-		if change.Weights, err = parseWeights(weights); err != nil {
+		if change.Weights, err = parseAssignments("--weight", "NAME=WEIGHT", chain.MaxTotalWeight, weights); err != nil {
+			return err
+		}
+		if change.TolerancesBps, err = parseAssignments("--tolerance", "PAIR=BPS", chain.MaxToleranceBps, tolerances); err != nil {
 			return err
 		}
 		if change.AddedRecords, err = membership.ReadRecords(recordFiles...); err != nil {
@@ -114,20 +120,21 @@ func newProposeCommand() *cobra.Command {
 	})
 }
 
-func parseWeights(entries []string) (map[string]uint64, error) {
-	weights := map[string]uint64{}
+// parseAssignments returns the values of a flag's NAME=INTEGER entries by name. maxValue only appears in an error.
+func parseAssignments(flag, syntax string, maxValue uint64, entries []string) (map[string]uint64, error) {
+	values := map[string]uint64{}
 	for _, entry := range entries {
 		name, text, _ := strings.Cut(entry, "=")
-		weight, err := strconv.ParseUint(text, 10, 64)
+		value, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
-			return nil, fmt.Errorf("--weight %.100q is not NAME=WEIGHT with a weight from 1 to %d", entry, uint64(chain.MaxTotalWeight))
+			return nil, fmt.Errorf("%s %.100q is not %s with a value from 1 to %d", flag, entry, syntax, maxValue)
 		}
-		if _, isDuplicate := weights[name]; isDuplicate {
-			return nil, fmt.Errorf("--weight names member %q twice", name)
+		if _, isDuplicate := values[name]; isDuplicate {
+			return nil, fmt.Errorf("%s names %q twice", flag, name)
 		}
-		weights[name] = weight
+		values[name] = value
 	}
-	return weights, nil
+	return values, nil
 }
 
 func newDiffCommand() *cobra.Command {
@@ -204,8 +211,8 @@ func checkAddedPairs(ctx context.Context, homeDirectory string, pairs []string) 
 
 func newRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "revoke HASH", Short: "Withdraw an approval; a change that is already pending still activates",
-		Long: "Withdraw an approval. A change that is already pending still activates.\n" +
+		Use: "revoke HASH", Short: "Withdraw an approval; this does not cancel a pending change",
+		Long: "Withdraw an approval. This does not cancel a pending change.\n" +
 			"If the validator has signed the approval for the round in progress, or has lost its vote log, the command\n" +
 			"waits for that round, and fails if the round schedules the change or does not end within a period and " +
 			revocationMargin.String() + ".",
@@ -221,7 +228,7 @@ func newRevokeCommand() *cobra.Command {
 		}
 		fmt.Fprintf(session.output, "Revoked %s\n", hash)
 		if hash == session.status.PendingHash {
-			fmt.Fprintln(session.output, "The change is already pending, and still activates.")
+			fmt.Fprintln(session.output, "The change is already pending, and activates if a quorum of its members is running.")
 		}
 		session.printStatus()
 		return nil
@@ -329,7 +336,7 @@ func (s *adminSession) printReadiness(approval admin.Approval) {
 	if readiness.ConnectedWeight < readiness.QuorumWeight {
 		consequence := "this validator withholds its approval"
 		if approval.State == admin.StatePending {
-			consequence = "the handover will halt the network"
+			consequence = "the handover round would drop the change"
 		}
 		fmt.Fprintf(s.output, "           %s until a quorum of the new committee is running: connected weight is %d, needs %d\n",
 			consequence, readiness.ConnectedWeight, readiness.QuorumWeight)

@@ -25,8 +25,9 @@ func newMembersCommand() *cobra.Command {
 		Use:   "members",
 		Short: "Show which members are absent, lazy, far from the median or share a failing vendor",
 		Long: "Show one node's statistics, which are not certified, with the most absent and then the most deviating\n" +
-			"members first. MISSED and WITHHELD count rounds without a commit and without a reveal. REPEATS are\n" +
-			"prices equal to the previous published one, and UNCHANGED are equal to the member's own previous report.\n" +
+			"members first. A member that abstains on a share of the pairs is absent for that share of its rounds.\n" +
+			"MISSED and WITHHELD count rounds without a commit and without a reveal. REPEATS are\n" +
+			"prices equal to the previous median, and UNCHANGED are equal to the member's own previous report.\n" +
 			"Then show, from the verified reveals of the last rounds, the pairs with the least spare weight and the\n" +
 			"members that abstain or freeze together.",
 		Example: "  oracle members --url http://127.0.0.1:8080 --genesis genesis.json",
@@ -73,8 +74,7 @@ func newMembersCommand() *cobra.Command {
 
 func printMemberStats(output io.Writer, report *client.StatsReport) error {
 	slices.SortStableFunc(report.Members, func(a, b client.MemberStats) int {
-		return cmp.Or(cmp.Compare(b.MissedCommits+b.WithheldReveals, a.MissedCommits+a.WithheldReveals),
-			cmp.Compare(b.MeanDeviationBps, a.MeanDeviationBps))
+		return cmp.Or(cmp.Compare(countAbsentRounds(b), countAbsentRounds(a)), cmp.Compare(b.MeanDeviationBps, a.MeanDeviationBps))
 	})
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Rounds %d to %d: %d published, %d with reveals\n\n",
@@ -82,12 +82,26 @@ func printMemberStats(output io.Writer, report *client.StatsReport) error {
 	fmt.Fprintln(table, "MEMBER\tWEIGHT\tROUNDS\tMISSED\tWITHHELD\tABSTAINED\tREPEATS\tUNCHANGED\tMEAN BPS\tMAX BPS")
 	for _, m := range report.Members {
 		// The name is unverified, so control characters are escaped.
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%.2f\t%.2f\n",
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n",
 			strings.Trim(strconv.Quote(m.Name), `"`), m.Weight, m.Rounds, m.MissedCommits, m.WithheldReveals,
 			formatPercentage(m.Abstentions, m.Abstentions+m.ReportedPrices), formatPercentage(m.Repeats, m.ReportedPrices),
-			formatPercentage(m.UnchangedPrices, m.ReportedPrices), m.MeanDeviationBps, m.MaxDeviationBps)
+			formatPercentage(m.UnchangedPrices, m.ReportedPrices), formatDeviations(m))
 	}
 	return table.Flush()
+}
+
+// countAbsentRounds returns the rounds without a counted reveal, plus the abstentions in whole rounds.
+func countAbsentRounds(member client.MemberStats) int {
+	uncountedRounds := member.MissedCommits + member.WithheldReveals
+	return uncountedRounds + (member.Rounds-uncountedRounds)*member.Abstentions/max(1, member.Abstentions+member.ReportedPrices)
+}
+
+// formatDeviations returns the cells of the mean and the maximum.
+func formatDeviations(member client.MemberStats) string {
+	if member.ReportedPrices == 0 {
+		return "-\t-"
+	}
+	return fmt.Sprintf("%.2f\t%.2f", member.MeanDeviationBps, member.MaxDeviationBps)
 }
 
 func formatPercentage(count, total int) string {

@@ -152,7 +152,7 @@ func TestAuditAndExportCommands(t *testing.T) {
 func TestMembersCommand(t *testing.T) {
 	f := newReaderFixture(t, time.Now())
 	f.requireOutput("members --from 5", nil, "Rounds 5 to 7: 1 published",
-		"MAX BPS member-4 1 1 0 1 - - - 0.00 0.00", "member-5 1 1 0 0 50.0% 0.0% 0.0% 100.00 100.00")
+		"MAX BPS member-4 1 1 0 1 - - - - -", "member-5 1 1 0 0 50.0% 0.0% 0.0% 100.00 100.00")
 	f.requireOutput("members --to 4 --json", nil, `{"from":1,"to":4,"round_count":4,`)
 }
 

@@ -59,7 +59,7 @@ func findFailures(committee *chain.Committee, rounds []Round) []failureSet {
 				continue
 			}
 			for _, reveal := range round.Reveals {
-				price, median, h := reveal.Prices[pair], round.Results[pair].Price, &histories[reveal.Member]
+				price, median, h := reveal.Prices[pair], round.Results[pair].Median(), &histories[reveal.Member]
 				if price != h.price {
 					h.moveCount = 0
 				} else if median != h.median {

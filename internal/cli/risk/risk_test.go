@@ -22,6 +22,7 @@ func analyzeRounds(editPrice func(round, member, pair int, price chain.Price) ch
 			for pair := range committee.Pairs {
 				reveal.Prices = append(reveal.Prices, editPrice(index+1, member, pair, chain.Price(1_000_000+100*index+member)))
 			}
+			reveal.Report = chain.NewExactReport(reveal.Prices)
 			if reveal.Prices[0] != absent {
 				round.Reveals = append(round.Reveals, reveal)
 			}

@@ -17,7 +17,9 @@ type Change struct {
 	// Weights are by name. Every new name needs one.
 	Weights                  map[string]uint64
 	AddedPairs, RemovedPairs []string
-	ExpiryRound              uint64
+	// TolerancesBps are by pair.
+	TolerancesBps map[string]uint64
+	ExpiryRound   uint64
 }
 
 // Propose returns the successor of current that change describes.
@@ -27,6 +29,9 @@ func Propose(current *chain.Committee, change Change) (*chain.Committee, error) 
 		return nil, err
 	}
 	document := current.NewSuccessor(slices.Clone(current.Members), pairs, change.ExpiryRound)
+	if err := setTolerances(&document, change.TolerancesBps); err != nil {
+		return nil, err
+	}
 	for _, name := range change.RemovedNames {
 		index := findMember(document.Members, name)
 		if index < 0 {
@@ -47,7 +52,7 @@ func Propose(current *chain.Committee, change Change) (*chain.Committee, error) 
 	}
 	proposal, err := buildCommittee(document, change.Weights)
 	if err == nil && len(Diff(current, proposal)) == 0 {
-		return nil, errors.New("the proposal changes no member, weight, key or pair")
+		return nil, errors.New("the proposal changes no member, weight, key, pair or tolerance")
 	}
 	return proposal, err
 }
@@ -65,11 +70,14 @@ func changePairs(current *chain.Committee, change Change) ([]string, error) {
 		isRemoved[pair] = true
 	}
 	pairs := slices.DeleteFunc(slices.Clone(current.Pairs), func(pair string) bool { return isRemoved[pair] })
-	return append(pairs, change.AddedPairs...), nil
+	return sortPairs(slices.Concat(change.AddedPairs, pairs))
 }
 
-// Diff returns one line for each member, weight, key and pair that differs. Members are matched by name.
+// Diff returns one line for each member, weight, key, pair and tolerance that differs. Members are matched by name.
 func Diff(before, after *chain.Committee) (lines []string) {
+	if before.ProtocolVersion != after.ProtocolVersion {
+		lines = append(lines, fmt.Sprintf("~ protocol_version %d -> %d", before.ProtocolVersion, after.ProtocolVersion))
+	}
 	remaining := map[string]chain.Member{}
 	for _, member := range before.Members {
 		remaining[member.Name] = member
@@ -98,14 +106,5 @@ func Diff(before, after *chain.Committee) (lines []string) {
 			lines = append(lines, fmt.Sprintf("- member %s: weight %d, public_key %s", member.Name, member.Weight, member.PublicKey))
 		}
 	}
-	return slices.Concat(lines, listMissingPairs("+", after, before), listMissingPairs("-", before, after))
-}
-
-func listMissingPairs(sign string, source, other *chain.Committee) (lines []string) {
-	for _, pair := range source.Pairs {
-		if other.FindPair(pair) < 0 {
-			lines = append(lines, sign+" pair "+pair)
-		}
-	}
-	return lines
+	return append(lines, diffPairs(before, after)...)
 }

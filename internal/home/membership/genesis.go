@@ -29,7 +29,10 @@ pairs = ["BTC-USD", "ETH-USD"]
 alice = 10
 bob = 10
 carol = 10
-dave = 10`
+dave = 10
+
+[tolerances_bps]                     # optional: how far the bounds of a firm price may be from it
+BTC-USD = 50`
 
 // Network is the content of a network file: all that the genesis needs besides the member records.
 type Network struct {
@@ -44,6 +47,8 @@ type Network struct {
 	Pairs        []string          `toml:"pairs"`
 	// Weights are by member name.
 	Weights map[string]uint64 `toml:"weights"`
+	// TolerancesBps are by pair.
+	TolerancesBps map[string]uint64 `toml:"tolerances_bps"`
 }
 
 // ReadNetwork reads a network file and applies the defaults.
@@ -73,7 +78,15 @@ func AssembleGenesis(network *Network, records []*Record) (*chain.Genesis, error
 	}
 	genesis := &chain.Genesis{FormatVersion: chain.GenesisFormatVersion, NetworkName: network.NetworkName, GenesisTimeMs: genesisTime.UnixMilli(),
 		PeriodMs: network.Period.Milliseconds(), EpochRounds: network.EpochRounds, MaxClockSkewMs: network.MaxClockSkew.Milliseconds()}
-	document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, Pairs: network.Pairs}
+	pairs, err := sortPairs(network.Pairs)
+	if err != nil {
+		return nil, err
+	}
+	document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, Pairs: pairs,
+		TolerancesBps: slices.Repeat([]uint16{chain.DefaultToleranceBps}, len(pairs))}
+	if err := setTolerances(&document, network.TolerancesBps); err != nil {
+		return nil, err
+	}
 	for _, record := range records {
 		if findMember(document.Members, record.Name) >= 0 {
 			return nil, fmt.Errorf("member %q has more than one record: the name is a duplicate", record.Name)
@@ -82,14 +95,13 @@ func AssembleGenesis(network *Network, records []*Record) (*chain.Genesis, error
 		genesis.Addresses = append(genesis.Addresses, record.Address)
 	}
 	slices.SortFunc(genesis.Addresses, func(a, b chain.AddressRecord) int { return bytes.Compare(a.PublicKey[:], b.PublicKey[:]) })
-	var err error
 	if genesis.Committee, err = buildCommittee(document, network.Weights); err != nil {
 		return nil, err
 	}
 	return genesis, genesis.Validate()
 }
 
-// buildCommittee applies weights by name, and sorts the members and pairs.
+// buildCommittee applies weights by name, and sorts the members.
 func buildCommittee(document chain.CommitteeDocument, weights map[string]uint64) (*chain.Committee, error) {
 	isWeighted := map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(weights)) {
@@ -107,14 +119,7 @@ func buildCommittee(document chain.CommitteeDocument, weights map[string]uint64)
 			return nil, fmt.Errorf("member %q has no weight", member.Name)
 		}
 	}
-	unsorted, err := chain.NewCommittee(document)
-	if err != nil {
-		return nil, err
-	}
-	document.Members = slices.SortedFunc(slices.Values(unsorted.Members), func(a, b chain.Member) int {
-		return cmp.Compare(a.Name, b.Name)
-	})
-	document.Pairs = slices.Sorted(slices.Values(unsorted.Pairs))
+	slices.SortFunc(document.Members, func(a, b chain.Member) int { return cmp.Compare(a.Name, b.Name) })
 	return chain.NewCommittee(document)
 }
 

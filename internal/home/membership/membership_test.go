@@ -120,17 +120,23 @@ func TestProposeChangesMembersWeightsKeysAndPairs(t *testing.T) {
 	erin, newAlice := newRecord(t, 4, "erin"), newRecord(t, 5, "alice")
 	change := Change{RemovedNames: []string{"alice", "Dave"}, AddedRecords: []*Record{erin, newAlice},
 		Weights:    map[string]uint64{"erin": 9, "bob": 11},
-		AddedPairs: []string{"sol/usd", "ADA-USD"}, RemovedPairs: []string{"eth-usd"}, ExpiryRound: 500}
+		AddedPairs: []string{"sol/usd", "ADA-USD"}, RemovedPairs: []string{"eth-usd"}, ExpiryRound: 500,
+		TolerancesBps: map[string]uint64{"btc/usd": 25, "SOL-USD": 200}}
 	proposal, err := Propose(current, change)
 	require.NoError(t, err)
 	require.Equal(t, chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, PreviousHash: current.Hash(), ExpiryRound: 500,
 		Members: []chain.Member{newAlice.newMember(10), chaintest.NewKey(1).NewMember("bob", 11), current.Members[2], erin.newMember(9)},
-		Pairs:   []string{"ADA-USD", "BTC-USD", "SOL-USD"}}, proposal.CommitteeDocument)
+		Pairs:   []string{"ADA-USD", "BTC-USD", "SOL-USD"}, PairIDs: []uint16{2, 0, 3}, TolerancesBps: []uint16{50, 25, 200},
+		FormerPairs: []chain.FormerPair{{Pair: "ETH-USD", PairID: 1, CommitteeHash: current.Hash()}},
+		BLSKeySum:   proposal.BLSKeySum}, proposal.CommitteeDocument)
+	require.NoError(t, current.CheckSuccessor(proposal))
+	require.NoError(t, proposal.VerifyKeys())
 	require.True(t, newAlice.IsMemberOf(proposal))
 	require.False(t, newAlice.IsMemberOf(current))
 
 	prefixes := []string{"~ member alice: public_key", "~ member alice: bls_public_key", "~ member bob: weight 10 -> 11",
-		"+ member erin: weight 9", "- member dave: weight 10", "+ pair ADA-USD", "+ pair SOL-USD", "- pair ETH-USD"}
+		"+ member erin: weight 9", "- member dave: weight 10", "+ pair ADA-USD", "~ pair BTC-USD: tolerance 50 -> 25 bps",
+		"+ pair SOL-USD: tolerance 200 bps", "- pair ETH-USD"}
 	lines := Diff(current, proposal)
 	require.True(t, slices.EqualFunc(lines, prefixes, strings.HasPrefix), lines)
 
@@ -142,10 +148,21 @@ func TestProposeChangesMembersWeightsKeysAndPairs(t *testing.T) {
 	require.Equal(t, proposal.Hash(), reordered.Hash())
 }
 
+func TestProposalWithoutAChangeReplacesACommitteeOfVersion1(t *testing.T) {
+	current := chaintest.NewFormat1Builder(4, 3, 1).Tip.Committee
+	proposal, err := Propose(current, Change{ExpiryRound: 500})
+	require.NoError(t, err)
+	require.NoError(t, current.CheckSuccessor(proposal))
+	require.Equal(t, []string{"~ protocol_version 1 -> 2"}, Diff(current, proposal))
+}
+
 func TestProposeRejectsInvalidChanges(t *testing.T) {
 	current := newGenesis(t).Committee
 	for expected, change := range map[string]Change{
 		"changes no member":         {Weights: map[string]uint64{"bob": 10}},
+		"tolerance of SOL-USD: the": {TolerancesBps: map[string]uint64{"SOL-USD": 10}},
+		"is 65586 bps, expected 1":  {TolerancesBps: map[string]uint64{"BTC-USD": 1<<16 + 50}},
+		"has two tolerances":        {TolerancesBps: map[string]uint64{"BTC-USD": 10, "btc/usd": 20}},
 		"no such member":            {RemovedNames: []string{"erin"}},
 		"has 3 members":             {RemovedNames: []string{"dave"}},
 		`"erin" has no weight`:      {AddedRecords: []*Record{newRecord(t, 4, "erin")}},
