@@ -3,6 +3,7 @@ package test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"net/http/httptest"
 	"os"
@@ -24,11 +25,16 @@ import (
 )
 
 const (
-	pairCount    = 20
-	period       = 500 * time.Millisecond
-	maxClockSkew = time.Second
 	testTimeout  = 90 * time.Second
 	pollInterval = 50 * time.Millisecond
+	// shortClockSkew shortens the wait after a lost log, which lasts up to twice max_clock_skew.
+	shortClockSkew = time.Second
+)
+
+var (
+	pairCount     = flag.Int("pairs", 20, "the number of pairs of each cluster")
+	period        = flag.Duration("period", 500*time.Millisecond, "the period of each cluster whose test sets none")
+	isSkewDefault = flag.Bool("default-skew", false, "keep the default max_clock_skew in the tests of lost logs too, which then take minutes")
 )
 
 var executable string
@@ -65,10 +71,19 @@ type cluster struct {
 	recorder  *recorder
 }
 
+// clusterOption changes a cluster before it is generated.
+type clusterOption func(*devnet.Spec)
+
+func withShortClockSkew(spec *devnet.Spec) {
+	if !*isSkewDefault {
+		spec.MaxClockSkew = shortClockSkew
+	}
+}
+
 // newCluster starts no node.
-func newCluster(t *testing.T, memberCount, standbyCount int) *cluster {
+func newCluster(t *testing.T, memberCount, standbyCount int, options ...clusterOption) *cluster {
 	marketConfig := market.DefaultConfig()
-	marketConfig.Pairs = pairCount
+	marketConfig.Pairs = *pairCount
 	simulator, err := market.New(marketConfig)
 	require.NoError(t, err)
 	marketServer := httptest.NewServer(simulator.NewHandler())
@@ -85,12 +100,16 @@ func newCluster(t *testing.T, memberCount, standbyCount int) *cluster {
 	t.Cleanup(reservation.Release)
 	devnet.AssignPorts(nodes, reservation.Ports[1:])
 	c := &cluster{t: t, processes: make([]*devnet.Process, len(nodes)), sparePort: reservation.Ports[0]}
-	c.Network, err = devnet.Generate(t.TempDir(), &devnet.Spec{
-		GenesisTimeMs: time.Now().UnixMilli(), Period: period, EpochRounds: 4, Pairs: market.Pairs(pairCount),
-		MaxClockSkew: maxClockSkew, Nodes: nodes, AddressSequence: 1,
+	spec := &devnet.Spec{
+		GenesisTimeMs: time.Now().UnixMilli(), Period: *period, EpochRounds: 4, Pairs: market.Pairs(*pairCount),
+		Nodes: nodes, AddressSequence: 1,
 		NewCommand: func(node devnet.Node) []string { return []string{executable, "node", "--home", node.HomeDirectory} },
 		Configure:  func(id int, config *home.Config) { config.Feed = marketConfig.FeedConfig(marketServer.URL, id) },
-	})
+	}
+	for _, applyOption := range options {
+		applyOption(spec)
+	}
+	c.Network, err = devnet.Generate(t.TempDir(), spec)
 	require.NoError(t, err)
 	c.supervisor, err = devnet.NewSupervisor()
 	require.NoError(t, err)

@@ -51,12 +51,12 @@ var diskFaults = []diskFault{
 }
 
 // runSeeds runs test for each seed, on a running cluster of 4 or 7 members, whose IDs are all.
-func runSeeds(t *testing.T, test func(c *cluster, all []int, random *rand.Rand)) {
+func runSeeds(t *testing.T, test func(c *cluster, all []int, random *rand.Rand), options ...clusterOption) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			all := []int{0, 1, 2, 3, 4, 5, 6}[:7-3*(seed%2)]
-			c := newCluster(t, len(all), 0)
+			c := newCluster(t, len(all), 0, options...)
 			c.start(all...)
 			c.requireProgress(all...)
 			test(c, all, rand.New(rand.NewPCG(seed, 0)))
@@ -92,7 +92,7 @@ func (c *cluster) saveDisks(fault diskFault, ids ...int) {
 // waitForRandomStep returns after 1 to 6 writes of the log of node id, counted from just before round is due.
 // A round has about five: the commit, the votes of its two heights, and the reset.
 func (c *cluster) waitForRandomStep(random *rand.Rand, id int, round uint64) {
-	time.Sleep(time.Until(time.UnixMilli(c.Genesis.SampleTimeMs(round))) - period/2)
+	time.Sleep(time.Until(time.UnixMilli(c.Genesis.SampleTimeMs(round))) - c.Genesis.Period()/2)
 	disktest.WaitForLogWrites(c.t, c.Manifest.Nodes[id].DataDirectory, 1+random.IntN(6))
 }
 
@@ -125,7 +125,7 @@ func (c *cluster) requireProgressAfterAcceptance(all ...int) {
 		readers[index] = c.newClient(id)
 	}
 	operators.Go(func() {
-		for ctxtime.Sleep(ctx, 4*period) {
+		for ctxtime.Sleep(ctx, 4*c.Genesis.Period()) {
 			var newest client.Status
 			var waitingIDs []int
 			for index, reader := range readers {
@@ -200,7 +200,7 @@ func TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer(t *testing.T) {
 			})
 		}
 		c.requireLatestRead(reader)
-	})
+	}, withShortClockSkew)
 }
 
 func TestDiskFaultsAroundHandoversContradictNoAnswer(t *testing.T) {
@@ -213,7 +213,7 @@ func TestDiskFaultsAroundHandoversContradictNoAnswer(t *testing.T) {
 			})
 			c.waitForHandover(previous, all)
 		}
-	})
+	}, withShortClockSkew)
 }
 
 func TestCrashesAroundHandoversKeepEveryServedRound(t *testing.T) {

@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os/exec"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/home/admin"
 )
 
@@ -53,29 +55,52 @@ func TestClusterSurvivesKillsOfAllNodesDuringARound(t *testing.T) {
 	require.Empty(t, c.listTruncatedRounds(all...))
 }
 
+// requireResumption kills all nodes at a random step, and starts startedCount of them. Those must publish the first round that
+// is due after they are connected, or after delay has passed since their start if that is later.
+func (c *cluster) requireResumption(random *rand.Rand, all []int, startedCount int, delay time.Duration) {
+	period := c.Genesis.Period()
+	c.waitForRandomStep(random, 0, c.getNextRound())
+	c.kill(all...)
+	time.Sleep(time.Duration(random.Int64N(int64(2 * period))))
+	order := random.Perm(len(all))
+	started, late := order[:startedCount], order[startedCount:]
+	c.start(started...)
+	for _, id := range started {
+		c.waitForStatus(id, "connections to all started members", func(status *client.Status) bool {
+			return status.ConnectedWeight == uint64(startedCount)
+		})
+	}
+	// Members begin a round before it is due, by less than half a period.
+	expectedRound := c.Genesis.RoundAt(time.Now().Add(delay+period/2).UnixMilli()) + 1
+	round, code := c.waitForAnswer(started[0], expectedRound)
+	require.NotNil(c.t, round, "round %d is %s", expectedRound, code)
+
+	c.start(late...)
+	c.requireProgress(all...)
+	require.Empty(c.t, c.listTruncatedRounds(all...))
+}
+
 func TestPowerLossResumesWithTheFirstRoundThatIsDueAfterTheStart(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
 		for range faultsPerSeed {
-			c.waitForRandomStep(random, 0, c.getNextRound())
-			c.kill(all...)
-			time.Sleep(time.Duration(random.Int64N(int64(2 * period))))
-			quorum := random.Perm(len(all))
-			quorum, late := quorum[:2*len(all)/3+1], quorum[2*len(all)/3+1:]
-			c.start(quorum...)
-			for _, id := range quorum {
-				c.waitForStatus(id, "a connected quorum", func(status *client.Status) bool { return status.NeededWeight == 0 })
-			}
-			// Members begin a round before it is due, by less than half a period.
-			expectedRound := c.Genesis.RoundAt(time.Now().Add(period/2).UnixMilli()) + 1
-			round, code := c.waitForAnswer(quorum[0], expectedRound)
-			require.NotNil(c.t, round, "round %d is %s", expectedRound, code)
-
-			c.start(late...)
-			c.requireProgress(all...)
-			require.Empty(c.t, c.listTruncatedRounds(all...))
+			c.requireResumption(random, all, len(all), 0)
 		}
 	})
+}
+
+// A quorum waits for the absent members, whose rounds a restart must keep. That costs no round at a period above the wait.
+func TestPowerLossResumesWithABareQuorum(t *testing.T) {
+	t.Parallel()
+	const absentMemberWait = 2 * time.Second
+	for period, delay := range map[time.Duration]time.Duration{absentMemberWait / 4: absentMemberWait, absentMemberWait + time.Second: 0} {
+		t.Run(fmt.Sprint("period=", period), func(t *testing.T) {
+			t.Parallel()
+			runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
+				c.requireResumption(random, all, 2*len(all)/3+1, delay)
+			}, func(spec *devnet.Spec) { spec.Period = period })
+		})
+	}
 }
 
 func TestNodeWithoutAQuorumServesItsLastRoundAsStale(t *testing.T) {

@@ -208,14 +208,20 @@ func (f *fixture) sendToNode(message *wire.Message) {
 
 // publishRounds has the node store count new rounds.
 func (f *fixture) publishRounds(count int) (rounds []*chain.Round) {
-	output := &replica.Output{Messages: newEnvelopes(0)}
+	output := new(replica.Output)
 	for range count {
 		round, transcript := f.builder.Extend(chaintest.Options{})
 		output.Rounds, rounds = append(output.Rounds, replica.Published{Round: round, Transcript: transcript}), append(rounds, round)
 	}
+	f.performOutput(output)
+	return rounds
+}
+
+// performOutput returns once the node has applied output.
+func (f *fixture) performOutput(output *replica.Output) {
+	output.Messages = newEnvelopes(0)
 	f.machine.emit(output)
 	receiveFrom(f.t, f.peer.received)
-	return rounds
 }
 
 func (f *fixture) get(address, path string) (statusCode int, body string) {

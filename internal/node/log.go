@@ -17,7 +17,7 @@ import (
 
 // logState is what the driver keeps between writes of the write-ahead log.
 type logState struct {
-	// isLogUnreadable keeps the files until this member signs. Until then they are current, should the disk recover.
+	// isLogUnreadable keeps the files until a record binds this member. Until then they are current, should the disk recover.
 	isLogUnreadable bool
 	// postponedRecords are the newest start records that isLogUnreadable has kept from the disk.
 	postponedRecords []*wire.Record
@@ -52,12 +52,20 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 	return nil
 }
 
+// bindsMember reports whether a message of this member depends on record, so that a log without it is outdated.
+// Of the start records, only one that enters a restart does: the member's entry promises to leave the lower incarnations.
+func bindsMember(record *wire.Record) bool {
+	start := record.GetStart()
+	return start == nil || start.GetEnteredRestart() != 0
+}
+
+// writeLog syncs records, which replace the log if isReset. It postpones those that do not justify replacing an unreadable log.
 func (d *driver) writeLog(records []*wire.Record, isReset bool) (err error) {
 	if len(records) == 0 && !isReset {
 		return nil
 	}
 	if d.isLogUnreadable {
-		if !slices.ContainsFunc(records, func(record *wire.Record) bool { return record.GetStart() == nil }) {
+		if !slices.ContainsFunc(records, bindsMember) {
 			d.postponedRecords = records
 			return nil
 		}

@@ -18,27 +18,36 @@ import (
 )
 
 func TestUnreadableLogIsReplacedOnlyWhenTheMemberSigns(t *testing.T) {
-	f := newFixture(t)
-	log, _, err := wal.Open(f.home.DataDirectory)
-	require.NoError(t, err)
-	defer log.Close()
-	readRecords := func() [][]byte {
-		reopened, recovery, err := wal.Open(f.home.DataDirectory)
-		require.NoError(t, err)
-		require.NoError(t, reopened.Close())
-		return recovery.Records
+	newStart := func(start *wire.LogStart) *wire.Record {
+		return &wire.Record{Height: 5, Body: &wire.Record_Start{Start: start}}
 	}
-	oldRecords := [][]byte{[]byte("vote")}
-	require.NoError(t, log.Reset(oldRecords))
-	d := &driver{log: log, metrics: newMetrics(prometheus.NewRegistry(), f.home.Genesis, nil, nodeKey)}
-	d.isLogUnreadable = true
+	for name, binding := range map[string]*wire.Record{
+		"vote":               {Height: 5, Body: &wire.Record_Vote{Vote: &wire.Vote{}}},
+		"entry of a restart": newStart(&wire.LogStart{Stamp: 3, LostThrough: 4, EnteredRestart: 5}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			log, _, err := wal.Open(f.home.DataDirectory)
+			require.NoError(t, err)
+			defer log.Close()
+			readRecords := func() [][]byte {
+				reopened, recovery, err := wal.Open(f.home.DataDirectory)
+				require.NoError(t, err)
+				require.NoError(t, reopened.Close())
+				return recovery.Records
+			}
+			oldRecords := [][]byte{[]byte("vote")}
+			require.NoError(t, log.Reset(oldRecords))
+			d := &driver{log: log, metrics: newMetrics(prometheus.NewRegistry(), f.home.Genesis, nil, nodeKey)}
+			d.isLogUnreadable = true
 
-	start := &wire.Record{Height: 5, Body: &wire.Record_Start{Start: &wire.LogStart{LostBelowHeight: 5}}}
-	require.NoError(t, d.writeLog([]*wire.Record{start}, true))
-	require.Equal(t, oldRecords, readRecords())
-	vote := &wire.Record{Height: 5, Body: &wire.Record_Vote{Vote: &wire.Vote{}}}
-	require.NoError(t, d.writeLog([]*wire.Record{vote}, false))
-	require.Equal(t, [][]byte{mustMarshal(t, start), mustMarshal(t, vote)}, readRecords())
+			start := newStart(&wire.LogStart{Stamp: 3, LostThrough: 4})
+			require.NoError(t, d.writeLog([]*wire.Record{start}, true))
+			require.Equal(t, oldRecords, readRecords())
+			require.NoError(t, d.writeLog([]*wire.Record{binding}, false))
+			require.Equal(t, [][]byte{mustMarshal(t, start), mustMarshal(t, binding)}, readRecords())
+		})
+	}
 }
 
 func TestKnownValidatorExitsAfterAnOutageOfOver14Days(t *testing.T) {

@@ -20,7 +20,8 @@ type metrics struct {
 
 	phases                                 *prometheus.HistogramVec
 	freezes, failedViews, drops, ownRounds *prometheus.CounterVec
-	publishedRounds, skippedRounds         prometheus.Counter
+	publishedRounds                        prometheus.Counter
+	skippedRounds, unknownRounds           prometheus.Counter
 	ownRevealCounted                       prometheus.Gauge
 	logSyncs                               prometheus.Histogram
 }
@@ -48,7 +49,9 @@ func newMetrics(registry prometheus.Registerer, genesis *chain.Genesis, rounds *
 		publishedRounds: factory.NewCounter(prometheus.CounterOpts{Name: "oracle_rounds_published_total",
 			Help: "Rounds stored since the start."}),
 		skippedRounds: factory.NewCounter(prometheus.CounterOpts{Name: "oracle_rounds_skipped_total",
-			Help: "Round numbers that the stored rounds skip."}),
+			Help: "Round numbers that the stored rounds prove skipped."}),
+		unknownRounds: factory.NewCounter(prometheus.CounterOpts{Name: "oracle_rounds_unknown_total",
+			Help: "Round numbers between the base of a restart and that restart."}),
 		ownRevealCounted: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "oracle_own_reveal_counted", Help: "0 if the newest round left out this member's reveal, otherwise 1.",
 		}),
@@ -104,7 +107,9 @@ func (m *metrics) observeRounds(rounds []*chain.Round, now time.Time) {
 	for _, round := range rounds {
 		header := &round.Header
 		m.publishedRounds.Inc()
-		m.skippedRounds.Add(float64(header.Round - header.PreviousRound - 1))
+		firstSkippedRound := max(header.PreviousRound+1, header.Incarnation)
+		m.unknownRounds.Add(float64(firstSkippedRound - header.PreviousRound - 1))
+		m.skippedRounds.Add(float64(header.Round - firstSkippedRound))
 		m.ownRevealCounted.Set(1)
 		committee, err := m.store.Committee(header.CommitteeHash)
 		if err != nil || committee.FindMember(m.key) < 0 {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home/admin"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
@@ -71,4 +73,62 @@ func TestReplicaLearnsTheHeightOfALaterCheckpoint(t *testing.T) {
 	require.NoError(t, jsonfile.Write(f.home.CheckpointFile, client.Checkpoint{FormatVersion: 1, Header: later.Header, Terms: terms}, 0o600))
 	f.start()
 	require.Equal(t, later.Header.Height, f.machine.config.CheckpointHeight)
+}
+
+func (f *fixture) requireRoundResponse(round uint64, expectedCode int, expectedText string) {
+	f.t.Helper()
+	f.waitForResponse(f.home.Config.API.Listen, fmt.Sprint("/v1/rounds/", round), expectedCode, expectedText)
+}
+
+func TestTruncationPrecedesTheRoundsOfItsStepAndKeepsOrphans(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	f.publishRounds(1)
+	base := f.builder.Tip
+	orphans := f.publishRounds(2)
+
+	f.builder.Tip = base
+	f.builder.Restart(5)
+	round, transcript := f.builder.Extend(chaintest.Options{Round: 6})
+	f.performOutput(&replica.Output{
+		Truncation: &replica.Truncation{Height: base.Header.Height}, Rounds: []replica.Published{{Round: round, Transcript: transcript}},
+	})
+	f.waitForMetric("oracle_rounds_unknown_total 3")
+	f.waitForMetric("oracle_rounds_skipped_total 1")
+	f.shutDown()
+
+	f.start()
+	for _, orphan := range orphans {
+		f.requireRoundResponse(orphan.Header.Round, http.StatusGone, `"unknown"`)
+		f.waitForResponse(f.home.Config.API.Listen, "/v1/orphans/"+orphan.Header.Hash().String(), http.StatusOK, string(orphan.Encode()))
+	}
+	f.requireRoundResponse(5, http.StatusGone, `"skipped"`)
+	f.requireRoundResponse(6, http.StatusOK, round.Header.SealHash.String())
+	f.waitForMetric("oracle_last_orphan_round 3")
+}
+
+func TestBaseOfARestartIsServedOnceItsOwnCertificateIsStored(t *testing.T) {
+	for _, isSameStep := range []bool{false, true} {
+		t.Run(fmt.Sprint("isSameStep=", isSameStep), func(t *testing.T) {
+			f := newFixture(t)
+			f.start()
+			base, _ := f.builder.Extend(chaintest.Options{})
+			certified := chain.CertifiedHeader{Header: base.Header, Certificate: base.Certificate}
+			base.Certificate = f.builder.Restart(2)
+			successor, _ := f.builder.Extend(chaintest.Options{})
+
+			output := &replica.Output{Rounds: []replica.Published{{Round: base}, {Round: successor}}}
+			if !isSameStep {
+				f.performOutput(output)
+				f.requireRoundResponse(1, http.StatusGone, `"unknown"`)
+				output = new(replica.Output)
+			}
+			output.Certificates = []chain.CertifiedHeader{certified}
+			f.performOutput(output)
+			f.shutDown()
+
+			f.start()
+			f.requireRoundResponse(1, http.StatusOK, base.Header.SealHash.String())
+		})
+	}
 }

@@ -100,11 +100,13 @@ func stopNetwork(members []*operator, gateway *operator) (latestRound uint64) {
 	return latestRound
 }
 
-func (o *operator) readStoredRound() uint64 {
+func (o *operator) readStoredRound() uint64 { return o.readStoredHeader().Round }
+
+func (o *operator) readStoredHeader() *chain.Header {
 	header, err := store.ReadLatestHeader(filepath.Join(o.homeDirectory, "data"))
 	require.NoError(o.t, err)
 	require.NotNil(o.t, header)
-	return header.Round
+	return header
 }
 
 func (o *operator) removeData(trusted *operator) {
@@ -233,13 +235,19 @@ func TestAThirdOfTheDisksLostWhileAnIntactMemberLags(t *testing.T) {
 	n.requireOneChain(gateway)
 }
 
+// damageRound flips a bit in the record of header, which must be in o's only file of rounds.
+func (o *operator) damageRound(header *chain.Header) {
+	paths, err := filepath.Glob(filepath.Join(o.homeDirectory, "data", "rounds", "*.rounds"))
+	require.NoError(o.t, err)
+	require.Len(o.t, paths, 1)
+	content := []byte(readFile(o.t, paths[0]))
+	content[bytes.Index(content, header.SealHash[:])] ^= 1
+	writeFile(o.t, paths[0], string(content))
+}
+
 func damageNewestRound(members []*operator) {
 	for _, member := range members {
-		segments, err := filepath.Glob(filepath.Join(member.homeDirectory, "data", "rounds", "*.rounds"))
-		require.NoError(member.t, err)
-		content := []byte(readFile(member.t, slices.Max(segments)))
-		content[len(content)-1] ^= 1
-		writeFile(member.t, slices.Max(segments), string(content))
+		member.damageRound(member.readStoredHeader())
 	}
 }
 
@@ -285,7 +293,7 @@ func rollBackAcrossAHandover(members, restored []*operator, gateway *operator) (
 	}
 	startNodes(members...)
 	gateway.waitForFullRound(gateway.network.genesis.Committee.Hash())
-	hash = members[0].proposeChange("Add and remove pairs", 1)
+	hash = members[0].proposeChange("Add and remove pairs", 0)
 	members[0].collectApprovals(hash, members[:3]...)
 	gateway.waitForFullRound(hash)
 	latestRound = stopNetwork(members, gateway)
@@ -324,12 +332,7 @@ func TestOlderRoundDamagedEverywhere(t *testing.T) {
 	gateway.waitForFullRound(hash)
 	stopNetwork(members, gateway)
 	for _, member := range members {
-		paths, err := filepath.Glob(filepath.Join(member.homeDirectory, "data", "rounds", "*.rounds"))
-		require.NoError(t, err)
-		require.Len(t, paths, 1)
-		content := []byte(readFile(t, paths[0]))
-		content[bytes.Index(content, damaged.SealHash[:])] ^= 1
-		writeFile(t, paths[0], string(content))
+		member.damageRound(&damaged)
 	}
 
 	t.Log("One member restores the round. Another has lost the active committee too.")

@@ -69,9 +69,10 @@ func Create(dataDirectory string, records ...[]byte) error {
 }
 
 // HasLog reports whether dataDirectory has a log, intact or not. The remains of an interrupted Create are none.
+// An entry that cannot be examined counts as a log, so that Create never replaces votes after a read error.
 func HasLog(dataDirectory string) bool {
 	_, err := os.Stat(filepath.Join(dataDirectory, directoryName))
-	return err == nil
+	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
 }
 
 // Remove durably deletes the log in dataDirectory.

@@ -282,3 +282,10 @@ func TestReusedBufferLeavesNoOldBytesInThePadding(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+func TestCreateKeepsALogThatCannotBeExamined(t *testing.T) {
+	directory := t.TempDir()
+	// A link to itself fails os.Stat, as a read error does, and can still be renamed.
+	require.NoError(t, os.Symlink(directoryName, filepath.Join(directory, directoryName)))
+	require.ErrorIs(t, Create(directory, []byte("initial")), os.ErrExist)
+}
