@@ -49,7 +49,8 @@ func TestFrozenPriceTakesMisledHonestMembersOfOverAThird(t *testing.T) {
 
 func TestFaultyMembersCannotForgeTheAgeOfBounds(t *testing.T) {
 	const honestAge = 230 * time.Second
-	result := certifyGroups(t, reportGroup{39, 100, 100, 100, 0}, reportGroup{22, 100, 100, 100, honestAge}, reportGroup{59, 98, 100, 102, 0})
+	result := certifyGroups(t, reportGroup{39, 100, 100, 100, 0}, reportGroup{22, 100, 100, 100, honestAge}, reportGroup{59,
+		98, 100, 102, 0})
 	require.True(t, result.IsPriced())
 	age, _ := result.EvidenceAge()
 	require.Equal(t, honestAge, age)

@@ -124,7 +124,8 @@ func (v *vectorFile) addRounds(builder *chaintest.Builder) {
 	addRound("first round of the new committee", chaintest.Options{}, chain.Finalize, 0)
 	if v.FormatVersion != chain.Format1 {
 		widen := func(member, pair int) chain.Bounds {
-			return chain.Bounds{Lower: chain.Distance(20*pair + member), Upper: chain.Distance(min(30*pair, 255)), Age: chain.Age(25 * pair)}
+			return chain.Bounds{Lower: chain.Distance(20*pair + member), Upper: chain.Distance(min(30*pair, 255)),
+				Age: chain.Age(25 * pair)}
 		}
 		addRound("wide bounds and old evidence", chaintest.Options{Bounds: widen}, chain.Finalize, 0)
 		v.RestartCertificate = new(builder.Restart(11))

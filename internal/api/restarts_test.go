@@ -51,7 +51,8 @@ func TestRoundsThatARestartMayHaveDroppedAreUnknown(t *testing.T) {
 	t.Parallel()
 	network, node, _ := newRestartedNode(t)
 	for number, code := range map[int]string{4: "unknown", 5: "unknown", 6: "unknown", 7: "skipped"} {
-		for _, path := range []string{"/v1/rounds/%d", "/v1/rounds/%d/reveals", "/v1/prices/BTC-USD?round=%d", "/v1/rates/T1-BTC?round=%d"} {
+		for _, path := range []string{"/v1/rounds/%d", "/v1/rounds/%d/reveals", "/v1/prices/BTC-USD?round=%d",
+			"/v1/rates/T1-BTC?round=%d"} {
 			received := getResponse(t, node.URL+fmt.Sprintf(path, number))
 			received.requireError(t, http.StatusGone, code)
 			require.Equal(t, code == "unknown", received.header.Get("Cache-Control") == "no-store")
@@ -110,7 +111,8 @@ func TestRestartsAndOrphansAreListed(t *testing.T) {
 	require.Equal(t, expected[1:], getJSON[schema.RestartList](t, node.URL+"/v1/restarts?after=5").Restarts)
 	require.JSONEq(t, `{"restarts":[]}`, string(getResponse(t, node.URL+"/v1/restarts?after=7").body))
 
-	require.Equal(t, []chain.CertifiedHeader{chain.NewCertifiedHeader(orphan)}, getJSON[schema.OrphanList](t, node.URL+"/v1/orphans").Orphans)
+	require.Equal(t, []chain.CertifiedHeader{chain.NewCertifiedHeader(orphan)}, getJSON[schema.OrphanList](t,
+		node.URL+"/v1/orphans").Orphans)
 	frames := schema.AppendFrame(schema.AppendFrame(nil, schema.FrameRound, orphan.Encode()), schema.FrameTranscript,
 		network.Transcripts[4].Encode())
 	require.Equal(t, frames, getResponse(t, node.URL+"/v1/orphans/"+orphan.Header.Hash().String()).body)

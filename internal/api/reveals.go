@@ -13,7 +13,8 @@ import (
 // findTranscript returns nil if the store lacks the transcript of a published round.
 func (s *Server) findTranscript(number uint64) (*chain.Transcript, error) {
 	transcript, err := s.store.Transcript(number)
-	if _, isUnknown := errors.AsType[*store.UnknownError](err); isUnknown || errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrNotFound) {
+	if _, isUnknown := errors.AsType[*store.UnknownError](err); isUnknown || errors.Is(err, store.ErrPruned) || errors.Is(err,
+		store.ErrNotFound) {
 		return nil, nil
 	}
 	return transcript, err

@@ -37,7 +37,8 @@ func TestRoundsEqualTheStoredOnes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, network.Transcripts[number].Encode(), transcript.Encode())
 	}
-	require.Contains(t, string(getResponse(t, node.URL+"/v1/rounds/9").body), `{"pair":"T1-USD","status":"no_price","reason":"no_sources","last_priced_round":8}`)
+	require.Contains(t, string(getResponse(t, node.URL+"/v1/rounds/9").body),
+		`{"pair":"T1-USD","status":"no_price","reason":"no_sources","last_priced_round":8}`)
 	require.Contains(t, string(getResponse(t, node.URL+"/v1/rounds/9/reveals").body), `"prices":[null,null,null,"`)
 }
 

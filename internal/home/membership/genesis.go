@@ -76,8 +76,9 @@ func AssembleGenesis(network *Network, records []*Record) (*chain.Genesis, error
 	case network.Period.Duration%time.Millisecond != 0:
 		return nil, fmt.Errorf("period is %s, expected whole milliseconds", network.Period)
 	}
-	genesis := &chain.Genesis{FormatVersion: chain.GenesisFormatVersion, NetworkName: network.NetworkName, GenesisTimeMs: genesisTime.UnixMilli(),
-		PeriodMs: network.Period.Milliseconds(), EpochRounds: network.EpochRounds, MaxClockSkewMs: network.MaxClockSkew.Milliseconds()}
+	genesis := &chain.Genesis{FormatVersion: chain.GenesisFormatVersion, NetworkName: network.NetworkName,
+		GenesisTimeMs: genesisTime.UnixMilli(),
+		PeriodMs:      network.Period.Milliseconds(), EpochRounds: network.EpochRounds, MaxClockSkewMs: network.MaxClockSkew.Milliseconds()}
 	pairs, err := sortPairs(network.Pairs)
 	if err != nil {
 		return nil, err
