@@ -45,11 +45,11 @@ func newNetwork(roundCount int) *apitest.Network {
 	return network
 }
 
-// newGateway dates each start twice the skew earlier, because the clock of network stops at its newest round,
+// newGateway dates each start one period earlier, because the clock of network stops at its newest round,
 // and no later one would end the recovery. newRecoveringGateway does not.
 func newGateway(t testing.TB, network *apitest.Network, upstreams ...string) *testGateway {
 	gateway := newRecoveringGateway(t, network, upstreams...)
-	gateway.options.startTimeOffset = -2 * time.Duration(network.Genesis.MaxClockSkewMs) * time.Millisecond
+	gateway.options.startTimeOffset = -network.Genesis.Period()
 	return gateway
 }
 
@@ -148,7 +148,8 @@ func startPausedUpstream(t testing.TB) string {
 func startLyingUpstream(t testing.TB, round *chain.Round) string {
 	forged, err := chain.DecodeRound(round.Encode())
 	require.NoError(t, err)
-	forged.Results[0].Price++
+	forged.Results[0].Estimate++
+	require.NotEqual(t, round.Encode(), forged.Encode())
 	return startServer(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/v1/status" {
 			fmt.Fprintf(w, `{"state":"active","latest_round":%d,"network_id":%q}`, chain.MaxRound, round.Header.NetworkID)

@@ -120,9 +120,6 @@ func (g *gateway) followStream(ctx context.Context, u *upstream) (hasDelivered b
 			if err := g.syncer.Extend(ctx, u, rounds); err != nil {
 				return hasDelivered, err
 			}
-			if len(rounds) > 1 {
-				g.historyChanged.Notify()
-			}
 			u.extraSilence -= u.extraSilence / 8
 			position, hasDelivered = &rounds[len(rounds)-1].Header, true
 			deadline = g.computeSilenceDeadline(u, position)

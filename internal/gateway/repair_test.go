@@ -46,6 +46,7 @@ func TestLongRetiredKeysCannotReplaceADamagedRound(t *testing.T) {
 	network.AddRounds(3)
 	honest := network.StartNode(t, apitest.NodeOptions{}).URL
 	gateway := newGateway(t, network, honest)
+	gateway.home.Config.Storage.RevealRetention.Duration = 0
 	gateway.options.TrustExpiredCheckpoint = true
 	gateway.start().requireHistory(1)
 	gateway.stop()

@@ -40,11 +40,18 @@ func (g *gateway) awaitTranscript(ctx context.Context, round uint64) {
 }
 
 // followTranscripts fetches the transcripts of the newest rounds as they arrive. It runs beside
-// fillTranscripts, so that a long backfill does not delay an audit of a new round.
+// fillTranscripts, so that a long backfill does not delay an audit of a new round. It wakes that task after a catch-up or a truncation.
 func (g *gateway) followTranscripts(ctx context.Context) {
+	var previousHeight, previousRevision uint64
 	historysync.RunWithRetries(ctx, g.store.Changed, func() bool {
 		g.waitForCatchUp(ctx)
-		latestHeight := g.store.LatestHeight()
+		revision, latestHeight := g.store.GetRevision(), g.store.LatestHeight()
+		if revision != previousRevision {
+			g.observeHistoryChange()
+		} else if latestHeight > previousHeight+2 {
+			g.historyChanged.Notify()
+		}
+		previousHeight, previousRevision = latestHeight, revision
 		return len(g.fetchTranscripts(ctx, g.findMissingTranscripts(subtractRounds(latestHeight+2, bulkRoundCount), latestHeight))) == 0
 	})
 }

@@ -157,7 +157,7 @@ func TestSyncResponsesShrinkWithTheBacklog(t *testing.T) {
 		return len(response.GetSyncResponse().GetRounds())
 	}
 	assert.Equal(t, 10, countRounds(0))
-	assert.Equal(t, 4, countRounds(2*syncBacklogBytes), "a round has 40 kB")
+	assert.Equal(t, 3, countRounds(2*syncBacklogBytes), "a round has 48 kB")
 	assert.Zero(t, chooseSyncResponseSize(minSyncResponseBytes, minSyncResponseBytes))
 }
 
@@ -187,7 +187,7 @@ func TestDamagedHistoryIsRepairedFromAValidAnswerOnly(t *testing.T) {
 
 	forged := *damaged
 	forged.Results = slices.Clone(damaged.Results)
-	forged.Results[0].Price++
+	forged.Results[0].Estimate++
 	for _, answer := range []*chain.Round{&forged, damaged} {
 		request := receiveFrom(t, f.peer.received)
 		require.True(t, request.GetSyncRequest().GetIsRepair())
