@@ -15,7 +15,7 @@ const unknownRound = 1<<64 - 1
 
 // getHorizon returns the highest round that n, or any node with a correct clock, may sign now.
 func (s *simulation) getHorizon(n *node) uint64 {
-	const maxLead = time.Second
+	const maxLead = chain.MaxMembers * time.Millisecond
 	spread := 2 * time.Duration(s.genesis.MaxClockSkewMs) * time.Millisecond
 	return uint64(max(n.readElapsed(s.now)+n.wallOffset+spread+min(maxLead, s.config.Period/3), 0) / s.config.Period)
 }

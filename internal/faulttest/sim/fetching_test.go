@@ -79,12 +79,14 @@ func TestFaultyMembersCannotSelectTheCountedReveals(t *testing.T) {
 		config, s := newSecondCommitAttack(targetCount)
 		config.Rounds = 3
 		// The targets have the lowest quotes, and the faulty members the highest.
-		config.EditSample = func(node int, prices []chain.Price) { prices[0] = chain.MinPrice + chain.Price(node) }
+		// A price at the end of the range has no lower bound, and so is never firm.
+		const lowestQuote = (chain.MinPrice + chain.MaxPrice) / 2
+		config.EditSample = func(node int, prices []chain.Price) { prices[0] = lowestQuote + chain.Price(node) }
 		for _, published := range runAttack(t, config).Rounds {
 			for _, node := range s.listHonestNodes() {
 				require.True(t, published.Round.Header.Counted.Has(node), "node %d in round %d", node, published.Round.Header.Round)
 			}
-			require.LessOrEqual(t, published.Round.Results[0].Price, chain.MinPrice+15)
+			require.LessOrEqual(t, published.Round.Results[0].Price, lowestQuote+15)
 		}
 	}
 }

@@ -10,9 +10,8 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// maxClockStep is the largest forward step of the wall clock that does not count as a start. A larger one may
-// correct the clock that has set the fence, or follow the resumption of a memory snapshot.
-const maxClockStep = time.Second
+// clockStepTolerance is the largest step of the wall clock that is ignored before the first signature.
+const clockStepTolerance = time.Second
 
 // handshake is the state of the requests that follow each start.
 type handshake struct {
@@ -21,6 +20,8 @@ type handshake struct {
 	positions map[chain.MemberKey]position
 	// caughtUpAt is where this node was when it had reached the positions of a quorum.
 	caughtUpAt position
+	// originBeforeStep is the WallOrigin before the last step of the clock, or zero if the clock has returned there.
+	originBeforeStep time.Time
 }
 
 // position orders the heights of one network.
@@ -40,14 +41,35 @@ func (r *Replica) getPosition() position { return position{r.tip.Incarnation, r.
 
 // observeClock passes the wall clock to the fence, as round numbers.
 func (r *Replica) observeClock() {
-	r.fence.Observe(r.pacer.GetHorizon(r.wall), max(r.pacer.GetTickBound(r.wall), r.restarts.requester.Requested))
+	r.fence.Observe(r.pacer.GetHorizon(r.wall), max(r.pacer.OwnTick(), r.restarts.requester.Requested))
 }
 
-// restartFence treats this moment like a start.
-func (r *Replica) restartFence() {
-	r.fence.Start(r.drawRandom())
-	r.signing.ObserveFenceStart()
-	r.requestFenceAnswers()
+// observeClockStep treats a large forward step from previousOrigin like a start. Before the first signature it may correct the clock
+// that has set the fence. Later it may follow the resumption of a memory snapshot, unless two correct clocks can differ that much.
+func (r *Replica) observeClockStep(previousOrigin time.Time) {
+	tolerance := clockStepTolerance
+	if r.signing.HasSigned() {
+		tolerance += r.pacer.GetClockSpread()
+	}
+	switch origin := r.clock.WallOrigin; {
+	case origin.Sub(previousOrigin).Abs() <= tolerance:
+	case origin.Sub(r.handshake.originBeforeStep).Abs() <= tolerance:
+		r.handshake.originBeforeStep = time.Time{}
+		r.fence.Restore()
+	default:
+		r.handshake.originBeforeStep = previousOrigin
+		r.fence.Save()
+		if origin.After(previousOrigin) {
+			r.startFence()
+			r.signing.ObserveFenceStart()
+			r.requestFenceAnswers()
+		}
+	}
+}
+
+func (r *Replica) startFence() {
+	r.observeClock()
+	r.fence.Start(r.drawRandom(), r.pacer.GetClockRound(r.wall))
 }
 
 func (r *Replica) requestFenceAnswers() {

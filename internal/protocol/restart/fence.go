@@ -13,9 +13,18 @@ type Fence struct {
 	key chain.MemberKey
 	// horizon is the highest round that may be signed now.
 	horizon uint64
-	// tickBound and startHorizon are the values of this process's answers. They never decrease.
-	tickBound, startHorizon uint64
-	// limit is the lowest horizon since the last Start. It follows the correction of a clock that was far ahead,
+	// highestTick is the highest round that this process has ticked or requested.
+	highestTick uint64
+	startState
+	// saved is startState as of the last Save.
+	saved startState
+}
+
+// startState is what the last Start has set, and the answers since then.
+type startState struct {
+	// dueRound bounds the ticks of earlier processes by their own clocks, and startHorizon their echoes too.
+	dueRound, startHorizon uint64
+	// limit is the lowest horizon since Start. It follows the correction of a clock that was far ahead,
 	// which would otherwise fence this process until that time.
 	limit   uint64
 	nonce   uint64
@@ -24,29 +33,40 @@ type Fence struct {
 	bounds map[chain.Hash]quorumBounds
 }
 
-// quorumBounds are the lowest rounds that the answers of a quorum do not exceed.
+// quorumBounds are the highest stamps that the answers of a quorum allow for a forgotten signature.
+// oldLog holds if no member is faulty, and lostLog also otherwise.
 type quorumBounds struct {
-	tick, tickOrHorizon uint64
+	oldLog, lostLog uint64
 }
 
 // NewFence returns the fence of the member with key. It needs Observe and Start before any other call.
 func NewFence(key chain.MemberKey) *Fence { return &Fence{key: key} }
 
-// Observe takes in the current horizon, and a round that this process has ticked, requested or seen due.
+// Observe takes in the current horizon, and a round that this process has ticked or requested.
 func (f *Fence) Observe(horizon, tick uint64) {
 	f.horizon = horizon
 	f.limit = min(f.limit, horizon)
-	f.tickBound = max(f.tickBound, tick)
+	f.highestTick = max(f.highestTick, tick)
 }
 
 // Start raises the fence to the horizon, and discards all answers. nonce must be unpredictable.
-func (f *Fence) Start(nonce uint64) {
-	f.limit = f.horizon
-	f.startHorizon = max(f.startHorizon, f.horizon)
-	f.nonce = nonce
+// dueRound is the newest round that the own clock allows to tick.
+func (f *Fence) Start(nonce, dueRound uint64) {
+	f.startState = startState{
+		dueRound:     max(f.dueRound, dueRound),
+		startHorizon: max(f.startHorizon, f.horizon),
+		limit:        f.horizon,
+		nonce:        nonce,
+		bounds:       map[chain.Hash]quorumBounds{},
+	}
 	f.answers = map[chain.MemberKey]*wire.FenceAnswer{f.key: f.NewAnswer(nonce)}
-	f.bounds = map[chain.Hash]quorumBounds{}
 }
+
+// Save precedes the Observe and the Start that follow a step of the clock.
+func (f *Fence) Save() { f.saved = f.startState }
+
+// Restore returns to the fence of the last Save, because the clock has returned. Later answers still cover the ticks in between.
+func (f *Fence) Restore() { f.startState = f.saved }
 
 // Horizon returns the highest round that may be signed now.
 func (f *Fence) Horizon() uint64 { return f.horizon }
@@ -59,7 +79,7 @@ func (f *Fence) Nonce() uint64 { return f.nonce }
 
 // NewAnswer answers the request with nonce.
 func (f *Fence) NewAnswer(nonce uint64) *wire.FenceAnswer {
-	return &wire.FenceAnswer{Nonce: nonce, TickBound: f.tickBound, StartHorizon: f.startHorizon}
+	return &wire.FenceAnswer{Nonce: nonce, TickBound: max(f.highestTick, f.dueRound), StartHorizon: f.startHorizon}
 }
 
 // HasAnswer reports whether peer has answered since the last Start.
@@ -78,33 +98,42 @@ func (f *Fence) ReceiveAnswer(peer chain.MemberKey, answer *wire.FenceAnswer) bo
 
 // GetRound returns the highest stamp at which this process is fenced in the instances of committee.
 func (f *Fence) GetRound(committee *chain.Committee) uint64 {
-	return min(f.limit, f.getBounds(committee).tick)
+	return min(f.limit, f.getBounds(committee).oldLog)
 }
 
 // LimitLoss returns the highest stamp of a lost signature in the instances of committee, given the logged bound lostThrough.
 // Unlike GetRound it holds beside faulty members, and beside members that have forgotten their ticks.
 func (f *Fence) LimitLoss(committee *chain.Committee, lostThrough uint64) uint64 {
-	return min(lostThrough, f.limit, f.getBounds(committee).tickOrHorizon)
+	return min(lostThrough, f.limit, f.getBounds(committee).lostLog)
 }
 
+// getBounds relies on the quorum of ticks or requests that precedes every signature. docs/protocol.md has the arguments.
 func (f *Fence) getBounds(committee *chain.Committee) quorumBounds {
-	bounds, isCached := f.bounds[committee.Hash()]
-	if !isCached {
-		bounds.tick = f.findQuorumBound(committee, (*wire.FenceAnswer).GetTickBound)
-		bounds.tickOrHorizon = f.findQuorumBound(committee, func(answer *wire.FenceAnswer) uint64 {
-			return max(answer.GetTickBound(), answer.GetStartHorizon())
-		})
-		f.bounds[committee.Hash()] = bounds
+	if bounds, isCached := f.bounds[committee.Hash()]; isCached {
+		return bounds
 	}
+	getAnyTick := func(answer *wire.FenceAnswer) uint64 { return max(answer.GetTickBound(), answer.GetStartHorizon()) }
+	own := f.answers[f.key]
+	bounds := quorumBounds{
+		oldLog: min(
+			f.findQuorumBound(committee, own.GetTickBound(), (*wire.FenceAnswer).GetTickBound),
+			// The other members of a quorum exceed W/3, so one of them has ticked. A fast own clock then costs no round.
+			f.findQuorumBound(committee, 0, getAnyTick),
+		),
+		lostLog: f.findQuorumBound(committee, getAnyTick(own), getAnyTick),
+	}
+	f.bounds[committee.Hash()] = bounds
 	return bounds
 }
 
-// findQuorumBound counts a missing answer as infinite.
-func (f *Fence) findQuorumBound(committee *chain.Committee, getValue func(*wire.FenceAnswer) uint64) uint64 {
+// findQuorumBound returns the lowest round that the values of a quorum do not exceed. A missing answer is infinite.
+func (f *Fence) findQuorumBound(committee *chain.Committee, ownValue uint64, getValue func(*wire.FenceAnswer) uint64) uint64 {
 	values := make([]chain.Weighted[uint64], len(committee.Members))
 	for index, member := range committee.Members {
 		values[index] = chain.Weighted[uint64]{Value: math.MaxUint64, Weight: member.Weight}
-		if answer := f.answers[member.PublicKey]; answer != nil {
+		if member.PublicKey == f.key {
+			values[index].Value = ownValue
+		} else if answer := f.answers[member.PublicKey]; answer != nil {
 			values[index].Value = getValue(answer)
 		}
 	}

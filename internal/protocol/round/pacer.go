@@ -134,7 +134,7 @@ func (p *Pacer) HasPulsed(progress Progress) bool {
 // isStale refuses a quorum for an old round, which faulty ticks can complete after an outage. Faulty ticks and one fast
 // clock can keep echoRound ahead of every pulse, so a round that the slowest honest clock may be at is never stale.
 func (p *Pacer) isStale(pulse, echoRound uint64, wall time.Time) bool {
-	return pulse+1 < max(echoRound, p.ownTick) && pulse < p.getRoundAt(wall.Add(-p.getClockSpread()))
+	return pulse+1 < max(echoRound, p.ownTick) && pulse < p.getRoundAt(wall.Add(-p.GetClockSpread()))
 }
 
 func (p *Pacer) recordEcho(round uint64) {
@@ -265,7 +265,7 @@ func (p *Pacer) findQuorumLag(getOrigin func(*peers.Peer) time.Time) time.Durati
 
 	// One unit covers the error of a status's estimated delay.
 	unit := p.members.Timing.Unit
-	return min(max(lag, unit)-unit, p.getClockSpread())
+	return min(max(lag, unit)-unit, p.GetClockSpread())
 }
 
 // IsPastDeadline reports whether the own clock and those of a quorum are in a later round than round. A status that an outage
@@ -401,12 +401,12 @@ func (p *Pacer) GetSampleTime(wall time.Time) time.Duration {
 
 // GetHorizon returns the newest round that a member of any committee can have ticked, if all clocks are within the allowed skew.
 func (p *Pacer) GetHorizon(wall time.Time) uint64 {
-	return p.getRoundAt(wall.Add(p.getClockSpread() + timer.GetLead(p.genesis.Period(), chain.MaxMembers)))
+	return p.getRoundAt(wall.Add(p.GetClockSpread() + timer.GetLead(p.genesis.Period(), chain.MaxMembers)))
 }
 
-// GetTickBound returns the highest round that this node has ticked, or could tick by its own clock.
-func (p *Pacer) GetTickBound(wall time.Time) uint64 {
-	return max(p.ownTick, p.getRoundAt(wall.Add(p.members.Timing.Lead)))
+// GetClockRound returns the highest round that the own clock allows to tick.
+func (p *Pacer) GetClockRound(wall time.Time) uint64 {
+	return p.getRoundAt(wall.Add(p.members.Timing.Lead))
 }
 
 // GetDueRound returns the newest round that is due within the lead, and schedules a step for the next one.
@@ -420,8 +420,8 @@ func (p *Pacer) GetDueRound(wall time.Time, minRound uint64) uint64 {
 
 func (p *Pacer) getRoundAt(wall time.Time) uint64 { return p.genesis.RoundAt(wall.UnixMilli()) }
 
-// getClockSpread returns how far apart two honest clocks can be.
-func (p *Pacer) getClockSpread() time.Duration {
+// GetClockSpread returns how far apart two honest clocks can be.
+func (p *Pacer) GetClockSpread() time.Duration {
 	return 2 * time.Duration(p.genesis.MaxClockSkewMs) * time.Millisecond
 }
 

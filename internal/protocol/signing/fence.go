@@ -74,3 +74,6 @@ func (s *State) ObserveFenceStart() {
 		s.log.writePromises()
 	}
 }
+
+// HasSigned reports whether this process has committed, voted or entered a restart.
+func (s *State) HasSigned() bool { return s.hasSigned }

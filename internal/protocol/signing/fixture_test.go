@@ -49,7 +49,7 @@ func startConfiguredNode(id int, config Config) *fixture {
 
 	f.fence = restart.NewFence(getKey(id))
 	f.fence.Observe(horizon, 0)
-	f.fence.Start(nonce)
+	f.fence.Start(nonce, 0)
 	config.Signer, config.Verifier, config.Fence = chaintest.NewKey(id), chain.StandardVerifier{}, f.fence
 	config.ReadRandom = func(destination []byte) { rand.Read(destination) }
 	f.stored = map[uint64]*chain.Round{0: {Header: *tip.Header}}

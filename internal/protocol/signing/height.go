@@ -106,7 +106,7 @@ func (h *Height) Commit(round uint64, report chain.Reveal) bool {
 }
 
 func (h *Height) logCommit(commit *wire.OwnCommit) {
-	h.ownCommit = commit
+	h.ownCommit, h.state.hasSigned = commit, true
 	h.state.log.appendRecord(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: commit}})
 	h.addOwnEntry(commit.GetCommit())
 }

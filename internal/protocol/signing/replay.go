@@ -21,6 +21,7 @@ func (r recorder) RecordVote(vote *wire.Vote, block *pool.Block) {
 		h.logBlock(block)
 	}
 	h.noteVote(vote)
+	h.state.hasSigned = true
 	// This vote is above every lost one, so the loss needs neither a later date nor an acceptance any more.
 	h.state.isLossRecent, h.state.acceptedCommitteeHash = false, chain.Hash{}
 	h.state.log.appendRecord(&wire.Record{Height: h.number, Body: &wire.Record_Vote{Vote: vote}})

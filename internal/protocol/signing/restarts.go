@@ -15,7 +15,8 @@ func (s *State) GetChain() restart.Chain {
 func (s *State) dropExpiredPromises() {
 	l := &s.log
 	l.restartDecision = nil
-	if l.lostThrough < l.stamp {
+	// A loss that a fast clock has dated would otherwise count against every later start.
+	if min(l.lostThrough, s.config.Fence.Limit()) < l.stamp {
 		l.lostThrough = 0
 	}
 	if committeeHash := s.tip.Committee.Hash(); l.restartCommitteeHash != committeeHash {
@@ -120,6 +121,7 @@ func (s *State) EnterRestart(incarnation uint64, effects restart.Effects) *resta
 	}
 	s.log.enteredRestart, s.log.restartCommitteeHash = incarnation, s.tip.Committee.Hash()
 	s.log.writePromises()
+	s.hasSigned = true
 
 	s.restart = restart.New(restart.Config{
 		Chain:       s.GetChain(),

@@ -49,6 +49,8 @@ type State struct {
 	loggedBallot *restart.Ballot
 	// restart is the last one that this process has entered.
 	restart *restart.Instance
+	// hasSigned means that this process has committed, voted or entered a restart.
+	hasSigned bool
 	// isLossRecent lasts from the discovery of a lost log until the next vote.
 	isLossRecent bool
 	// acceptedCommitteeHash names the committee under which the operator has accepted the loss, or is zero.

@@ -1442,7 +1442,7 @@ func (x *SyncedRound) GetTranscript() []byte {
 type FenceAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// The highest round that the sender's process has ticked, requested or seen due.
+	// The highest round that the sender's process has ticked or requested, or that was due at its start.
 	TickBound uint64 `protobuf:"varint,2,opt,name=tick_bound,json=tickBound,proto3" json:"tick_bound,omitempty"`
 	// The highest horizon at which that process has started, or seen its clock step forward.
 	StartHorizon  uint64 `protobuf:"varint,3,opt,name=start_horizon,json=startHorizon,proto3" json:"start_horizon,omitempty"`

@@ -13,6 +13,8 @@ import (
 const (
 	// maxTimeoutShift is how often the restart timeout doubles.
 	maxTimeoutShift = 6
+	// maxHoldShift is how often the time between two own requests doubles.
+	maxHoldShift = 3
 	// connectRetransmissions intervals after its start, a process has connected to every reachable member.
 	connectRetransmissions = 2
 )
@@ -91,7 +93,7 @@ type Requester struct {
 	// Requested is the restart that this member requests, or 0.
 	Requested uint64
 
-	// requestedAt is when Requested last rose.
+	// requestedAt is when Requested last rose, or this member entered a restart.
 	startedAt, requestedAt time.Duration
 	// The tip has had tipHeight and tipIncarnation since tipChangedAt.
 	tipHeight, tipIncarnation uint64
@@ -145,6 +147,7 @@ func (r *Requester) Advance(s Situation, clock Clock) uint64 {
 	}
 
 	r.enteredQuorumAt, r.quorumAt, r.stalledSince = r.quorumAt, 0, 0
+	r.requestedAt = s.Members.Clock.Now
 	r.restartCount++
 	return restart
 }
@@ -180,9 +183,14 @@ func (r *Requester) requestIfStalled(s Situation, clock Clock) {
 	if m.Committee.IsQuorum(m.Committee.SumWeights(signers)) && !r.hasTimedOut(s, clock) {
 		return
 	}
-	// At short periods, requests that rose with each round would make every member enter another restart.
-	isAwaited := r.Requested >= readyRestart && !m.Clock.HasReached(r.requestedAt+m.Timing.Retransmission)
-	if due := clock.GetDueRound(readyRestart); due >= readyRestart && r.quorumAt == 0 && !isAwaited {
+	// At short periods, requests that rose with each round would make every member enter another restart. So would
+	// a request that follows the own entering, because members reach the highest restart at different times.
+	holdEndAt := r.requestedAt + m.Timing.Retransmission<<min(r.restartCount, maxHoldShift)
+	if (r.Requested >= readyRestart || s.Own.GetIsRestarting()) && !m.Clock.HasReached(holdEndAt) {
+		m.Clock.ScheduleAt(holdEndAt)
+		return
+	}
+	if due := clock.GetDueRound(readyRestart); due >= readyRestart && r.quorumAt == 0 {
 		r.raiseRequest(s, due)
 	}
 }
