@@ -31,7 +31,7 @@ func TestConcatenateDropsAnIncompleteLine(t *testing.T) {
 func TestDecodeNamesTheBadLine(t *testing.T) {
 	for text, expected := range map[string]string{
 		"{\"effect\":{}}\n{\"other\":{}}": "line 2: unknown event",
-		`{"run":{"format_version":2}}`:    "format_version is 2",
+		`{"run":{"format_version":1}}`:    "format_version is 1, expected 2",
 		`{"step":`:                        "line 1",
 	} {
 		require.ErrorContains(t, new(History).Decode(bytes.NewBufferString(text)), expected)
