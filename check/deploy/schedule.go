@@ -85,18 +85,19 @@ func (d *Deployment) addOccurrence(plan *scenario.Plan, o *scenario.Occurrence) 
 		}
 	case scenario.PriceJump:
 		fault.EndMs = fault.BeginMs + o.Duration.Milliseconds()
-	case Restart, Upgrade:
+	case Restart:
 		d.addBatches(fault)
 		return
+	case Upgrade:
+		if !d.HasOldRelease {
+			return
+		}
 	}
 	d.addScheduledFault(fault)
 }
 
 // addBatches spreads restarts of 1 s over the duration of whole.
 func (d *Deployment) addBatches(whole Fault) {
-	if whole.Kind == Upgrade && !d.HasOldRelease {
-		return
-	}
 	for index := range batchCount {
 		beginMs := whole.BeginMs + (whole.EndMs-whole.BeginMs)*int64(index)/batchCount
 		hosts := slices.DeleteFunc(slices.Clone(whole.Hosts), func(host int) bool { return host%batchCount != index })
