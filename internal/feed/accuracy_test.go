@@ -188,6 +188,11 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 
 // Vendor 0 is the busiest, so the other four have often not changed since its fault began.
 func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
+	knownUnsafeShares := map[[2]string]float64{
+		{market.KindVendorBias, market.SpreadsReal}:      0.435,
+		{market.KindVendorOutlier, market.SpreadsNarrow}: 0.4,
+		{market.KindVendorOutlier, market.SpreadsReal}:   0.45,
+	}
 	var unpricedCountAtRealSpreads int
 	for _, fault := range []market.Fault{
 		{Kind: market.KindVendorBias, BiasBps: 300},
@@ -219,6 +224,10 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 				// A quiet pair awaits two new orders after a vendor's jump, and a thin one lacks two narrow books.
 				maxUnsafeShare := map[bool]float64{false: 0.3, true: 0.002}[fault.Kind == market.KindVendorFreeze]
 				maxUnsafeShare += map[string]float64{market.SpreadsReal: 0.11}[spreads]
+				if knownShare, isKnown := knownUnsafeShares[[2]string{fault.Kind, spreads}]; isKnown {
+					feed.ExpectShareBelowTarget(t, "SO280", 1-result.getUnsafeShare(), 1-maxUnsafeShare, 1-knownShare)
+					maxUnsafeShare = knownShare
+				}
 				require.Less(t, result.getUnsafeShare(), maxUnsafeShare, "%s spreads, %+v", spreads, fault)
 				maxAbstentionCount := 4 + int(maxUnsafeShare*float64(4*len(books.pairs)))
 				switch abstentionCount := result.unpricedCount + result.unsafeCount; {
@@ -232,7 +241,7 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 			})
 		}
 	}
-	feed.ExpectExcessAbstentions(t, "SO280", unpricedCountAtRealSpreads, 4*4, 17)
+	feed.ExpectExcessAbstentions(t, "SO280", unpricedCountAtRealSpreads, 4*4, 36)
 }
 
 // expectShareBelowFloor counts every missing firm price, also those that safetyModel excuses.

@@ -9,6 +9,10 @@ import (
 // maxParityRatio is the distance from 1 within which a pair counts as pegged without an entry in pegged_pairs.
 const maxParityRatio = 1.01
 
+// dispersedWidthPerGap is the width of the bounds of dispersed venues, per distance from their lowest ask to their highest bid.
+// A distance over 6 bps leaves no firm price at the default tolerance.
+const dispersedWidthPerGap = 16
+
 // PairLimits are the configured limits of one pair.
 type PairLimits struct {
 	MinSources int
@@ -151,10 +155,25 @@ func (f *Fusion) coverDisagreement(bounds interval) interval {
 			disagreeingVendors.addTerm(t)
 		}
 	}
-	if f.VendorErrors.isDispersed() || disagreeingVendors.count >= 2 && 3*disagreeingVendors.count > vendors.count {
+	switch {
+	case f.VendorErrors.isDispersed():
+		return all.computeHull(nearest).widenTo(f.computeMinDispersedWidth())
+	case disagreeingVendors.count >= 2 && 3*disagreeingVendors.count > vendors.count:
 		return all.computeHull(nearest)
 	}
 	return nearest
+}
+
+// computeMinDispersedWidth returns the least width of the bounds while venues are dispersed. The validator's vendors may all be
+// on one side of the market, so only books that overlap, or nearly, show that the dispersion spares this pair.
+func (f *Fusion) computeMinDispersedWidth() float64 {
+	common := unbounded
+	for index := range f.Terms {
+		if t := &f.Terms[index]; t.isEvidence() && t.State == StateLive {
+			common = common.computeIntersection(t.book)
+		}
+	}
+	return min(1+dispersedWidthPerGap*(1/common.getWidth()-1), maxActiveWidth)
 }
 
 // vendorCounter counts terms without a common vendor.

@@ -33,6 +33,12 @@ func (i interval) multiplyBy(other interval) interval {
 	return interval{i[0] * other[0], i[1] * other[1]}
 }
 
+// widenTo returns i, extended equally on both sides if its width is below minWidth.
+func (i interval) widenTo(minWidth float64) interval {
+	factor := math.Sqrt(max(1, minWidth/i.getWidth()))
+	return i.multiplyBy(interval{factor, factor})
+}
+
 // computeReciprocal returns the interval of the reciprocals.
 func (i interval) computeReciprocal() interval { return interval{i[1], i[0]} }
 

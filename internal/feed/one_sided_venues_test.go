@@ -1,0 +1,46 @@
+package feed
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// sampleBesideDispersedPairs returns the firm price of X-USD, whose five books are offsetsBps from 100. In the other pairs, the
+// vendors are dispersionBps apart.
+func sampleBesideDispersedPairs(t *testing.T, dispersionBps float64, offsetsBps [5][2]float64) (price chain.Price) {
+	synctest.Test(t, func(t *testing.T) {
+		var vendors []scriptedVendor
+		for index, offsets := range offsetsBps {
+			vendors = append(vendors, scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+				books := bookMap{"X-USD": newBook(100+(offsets[0]+offsets[1])/200, offsets[1]-offsets[0], elapsed)}
+				return books.addBusyBooks("", newBook(100+dispersionBps*float64(index-2)/400, 2, elapsed))
+			}})
+		}
+		price = startScriptedTest(t, vendors...).sampleUntil(time.Minute)
+	})
+	return price
+}
+
+// SO281. The true price is 100, and every venue is below it.
+func TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice(t *testing.T) {
+	for index, offsetsBps := range [][5][2]float64{
+		{{-21, -12}, {-60, 30}, {-136, -72}, {-149, -63}, {-197, -11}},
+		{{-61, -59}, {-66, -64}, {-71, -69}, {-76, -74}, {-81, -79}},
+	} {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			require.Equal(t, chain.NoPrice, sampleBesideDispersedPairs(t, 300, offsetsBps))
+			require.NotEqual(t, chain.NoPrice, sampleBesideDispersedPairs(t, 0, offsetsBps), "without a dispersion in other pairs")
+		})
+	}
+}
+
+func TestAgreeingBooksStayFirmBesideDispersedPairs(t *testing.T) {
+	price := sampleBesideDispersedPairs(t, 300, [5][2]float64{{-2, -1}, {-1, 0}, {-1, 1}, {0, 1}, {1, 2}})
+	require.InEpsilon(t, 100, price.Float64(), 1e-4)
+}
