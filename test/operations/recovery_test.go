@@ -311,8 +311,8 @@ func TestNewestRoundDamagedEverywhere(t *testing.T) {
 	damageNewestRound(members)
 	startNodes(members...)
 	require.Less(t, n.requireHalt(members...), latestRound)
-	alice.waitForDoctorFailure(`FAIL +node .*state syncing.*does not vote: .*height \d+`)
-	waitForOutput(t, alice.logFile, `ERROR.*this member is not voting.*height \d+`)
+	alice.waitForDoctorFailure(`FAIL +node .*state syncing.*does not vote: .*no peer has supplied`)
+	waitForOutput(t, alice.logFile, `ERROR.*this member is not voting.*no peer has supplied`)
 
 	alice.stopNode()
 	alice.expectFailure(`oracle restore --home "$ORACLE_HOME" --url "$NODE_URL"`, "connection refused")

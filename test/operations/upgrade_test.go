@@ -44,12 +44,12 @@ type oldNetwork struct {
 // servedPrice has the fields of a result that every release serves.
 type servedPrice struct{ Pair, Status, Price string }
 
-func startOldNetwork(t *testing.T) *oldNetwork {
+func startOldNetwork(t *testing.T, period time.Duration) *oldNetwork {
 	n := &oldNetwork{
 		shell:     &shell{t: t, directory: t.TempDir(), environment: []string{"PREVIOUS=" + *previousBinary}},
 		oldRounds: map[uint64][]servedPrice{},
 	}
-	_, n.logFile = n.startScript(`exec "$PREVIOUS" devnet --validators 4 --period 1s --epoch-rounds 3 --dir devnet`)
+	_, n.logFile = n.startScript(`exec "$PREVIOUS" devnet --validators 4 --epoch-rounds 3 --dir devnet --period ` + period.String())
 	waitForOutput(t, n.logFile, `(?s)4/4 members.*4/4 members`)
 	var err error
 	n.manifest, err = devnet.ReadManifest(filepath.Join(n.directory, "devnet"))
@@ -119,12 +119,24 @@ func (n *oldNetwork) fetchJSON(t require.TestingT, id int, path string, body any
 	require.NoError(t, json.NewDecoder(response.Body).Decode(body))
 }
 
+func (n *oldNetwork) waitForServedRound(id int, number uint64) {
+	n.t.Helper()
+	waitUntil(n.t, func(collect *assert.CollectT) {
+		var round servedRound
+		n.fetchJSON(collect, id, fmt.Sprint("/v1/rounds/", number), &round)
+		require.NotEmpty(collect, round.Prices, "round %d of node %d is %s", number, id, round.Error.Code)
+	})
+}
+
 // recordOldRounds reads the history of validator id, which runs the previous release.
 func (n *oldNetwork) recordOldRounds(id int) {
 	var status client.Status
 	waitUntil(n.t, func(collect *assert.CollectT) { n.fetchJSON(collect, id, "/v1/status", &status) })
 	for number := uint64(1); number <= status.LatestRound; number++ {
 		var round servedRound
+		if n.oldRounds[number] != nil {
+			continue
+		}
 		if n.fetchJSON(n.t, id, fmt.Sprint("/v1/rounds/", number), &round); round.Prices != nil {
 			n.oldRounds[number] = round.Prices
 		}
@@ -184,7 +196,7 @@ func TestUpgradeDuringARound(t *testing.T) {
 	for _, test := range []struct{ writeCount, firstOldID int }{{1, 2}, {2, 2}, {3, 2}, {4, 2}, {5, 2}, {3, 1}} {
 		t.Run(fmt.Sprintf("log_writes=%d,upgraded_first=%d", test.writeCount, test.firstOldID), func(t *testing.T) {
 			t.Parallel()
-			n := startOldNetwork(t)
+			n := startOldNetwork(t, time.Second)
 			oldRound := n.upgradeReaders()
 			nextRound := n.genesis.RoundAt(time.Now().UnixMilli()) + 1
 			time.Sleep(time.Until(time.UnixMilli(n.genesis.SampleTimeMs(nextRound))) + n.genesis.Period()/2)
@@ -216,10 +228,45 @@ func TestUpgradeDuringARound(t *testing.T) {
 	}
 }
 
+func TestUpgradeBetweenTwoRoundsLosesNoRound(t *testing.T) {
+	getPreviousProtocol(t)
+	t.Parallel()
+	n := startOldNetwork(t, 5*time.Second)
+	oldRound := n.upgradeReaders()
+	for id := range gatewayID {
+		n.waitForServedRound(id, oldRound)
+	}
+	n.recordOldRounds(0)
+	n.killNodes(0, 1, 2, 3)
+	for id := range gatewayID {
+		n.startValidator("oracle", id)
+	}
+	n.waitForServedRound(gatewayID, oldRound+1)
+	n.requireIntactHistory(oldRound, 0, gatewayID)
+}
+
+// The first round of format 2 commits to more rounds than a validator reads at an ordinary start.
+func TestUpgradeOfALongChain(t *testing.T) {
+	const minRoundCount = 130
+	getPreviousProtocol(t)
+	t.Parallel()
+	n := startOldNetwork(t, 250*time.Millisecond)
+	oldRound := n.upgradeReaders()
+	for len(n.oldRounds) < minRoundCount {
+		n.waitForNewRound(chain.Format1, 4)
+		n.recordOldRounds(0)
+	}
+	n.killNodes(0, 1, 2, 3)
+	for id := range gatewayID {
+		n.startValidator("oracle", id)
+	}
+	n.requireIntactHistory(oldRound, 0, gatewayID)
+}
+
 func TestUpgradeWithAQuorumThatNeedsAValidatorFromACheckpoint(t *testing.T) {
 	getPreviousProtocol(t)
 	t.Parallel()
-	n := startOldNetwork(t)
+	n := startOldNetwork(t, time.Second)
 	oldRound := n.upgradeReaders()
 	n.runScript(`"$PREVIOUS" committee propose --home devnet/validator-0 --remove-pair ETH-USD --out proposal.json
 		for id in 0 1 2; do "$PREVIOUS" committee approve proposal.json --home devnet/validator-$id; done`)
