@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -121,7 +122,8 @@ func TestForgedMessagesCanReplaceAReplica(t *testing.T) {
 	result, err := sim.Run(config)
 	require.NoError(t, err)
 	require.Nil(t, result.Violation)
-	require.False(t, result.FindRound(1).HasNoPrice())
+	// The lowest price is one of three, which leaves the estimate without a lower bound.
+	require.NotEqual(t, chain.NoPrice, result.FindRound(1).Round.Results[0].Estimate)
 	require.True(t, result.FindRound(1).Round.Header.Counted.Has(3))
 }
 

@@ -63,6 +63,9 @@ func (b *builder) setHeight(height uint64) {
 
 func (b *builder) fillField(parent protoreflect.Message, f *field, isCopy bool) {
 	selected := f.findChoice(b.rule.Fields[f.path])
+	if b.isReplacedInOneof(f) {
+		return
+	}
 	if selected == nil && isCopy && f.phase != phaseSignature {
 		b.fillChildren(parent, f, true)
 		return
@@ -81,6 +84,22 @@ func (b *builder) fillField(parent protoreflect.Message, f *field, isCopy bool) 
 		}
 	}
 	b.fillChildren(parent, f, false)
+}
+
+// isReplacedInOneof reports whether the rule sets another field of the oneof of f, and not f itself. Filling f would clear that field.
+func (b *builder) isReplacedInOneof(f *field) bool {
+	oneof, isReplaced := f.ContainingOneof(), false
+	if oneof == nil || len(f.ancestry) == 1 {
+		return false
+	}
+	for path := range b.rule.Fields {
+		ancestry := fieldsByPath[path].ancestry
+		if slices.Contains(ancestry, f.FieldDescriptor) {
+			return false
+		}
+		isReplaced = isReplaced || slices.ContainsFunc(ancestry, func(other protoreflect.FieldDescriptor) bool { return other.ContainingOneof() == oneof })
+	}
+	return isReplaced
 }
 
 func (b *builder) fillChildren(parent protoreflect.Message, f *field, isCopy bool) {

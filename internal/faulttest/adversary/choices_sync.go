@@ -82,3 +82,9 @@ var transcriptRole = role{choices: []choice{
 		return forged.Encode()
 	}),
 }}
+
+var historyWindowRole = role{choices: []choice{
+	newPublishedChoice("published", func(_ *builder, published sim.RoundResult) []byte {
+		return (&chain.HistoryWindow{Frontier: published.Round.Frontier}).Encode()
+	}),
+}}

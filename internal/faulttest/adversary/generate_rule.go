@@ -10,7 +10,7 @@ import (
 // drawType favors the messages that make up a round.
 func (g *generator) drawType() string {
 	if g.drawChance(0.5) {
-		return drawOne(g, "entry", "entry", "entry", "vote", "vote", "frozen", "proposal", "nomination", "status")
+		return drawOne(g, "entry", "entry", "entry", "vote", "vote", "frozen", "proposal", "nomination", "status", "restart")
 	}
 	return drawOne(g, messageTypes...)
 }

@@ -113,6 +113,8 @@ var byteRoles = map[string]role{
 	"share": shareRole, "shares": sharesRole, "signers": signersRole, "signature": signatureRole,
 	"committee": committeeRole, "committees": committeeRole, "committee_request": committeeHashRole, "committee_hash": committeeHashRole,
 	"round": publishedRoundRole, "base": publishedRoundRole, "successor": publishedRoundRole, "transcript": transcriptRole,
+	"headers": publishedRoundRole, "next_committee_hash": committeeHashRole, "handover_of": committeeHashRole,
+	"history_window": historyWindowRole, "jump_proof": hashRole,
 }
 
 func (f *field) findChoice(name string) *choice {

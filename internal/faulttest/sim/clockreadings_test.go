@@ -14,19 +14,33 @@ import (
 )
 
 func TestStepOfOneClockSkipsNoRoundAtTheDefaultPeriod(t *testing.T) {
-	require.Zero(t, countSkippedRoundsAfterClockStep(t, period))
+	requireEveryRound(t, runClockStep(t, period, 2))
 }
 
 func TestStepOfOneClockSkipsNoRoundAtAShortPeriod(t *testing.T) {
-	require.Zero(t, countSkippedRoundsAfterClockStep(t, 3*time.Second))
+	requireEveryRound(t, runClockStep(t, 3*time.Second, 2))
 }
 
-// The restarted member has no status of the others yet.
+// The restarted member has no status of the others yet, and the quorum needs it.
 func TestRestartWithAFastClockSkipsNoRound(t *testing.T) {
-	const shortPeriod = 3 * time.Second
+	const shortPeriod, crashPhase = 3 * time.Second, 1400 * time.Millisecond
 	for duration := 200 * time.Millisecond; duration < 2*time.Second; duration += 400 * time.Millisecond {
-		restart := sim.Fault{At: 2*shortPeriod + 1400*time.Millisecond, Duration: duration, Nodes: []int{0}, Effect: sim.Crash{}}
-		require.Zero(t, countSkippedRoundsAfterClockStep(t, shortPeriod, restart), "restart after %v", duration)
+		runRestart := func(round uint64) *sim.Result {
+			crash := sim.Fault{At: time.Duration(round)*shortPeriod + crashPhase, Duration: duration, Nodes: []int{0}, Effect: sim.Crash{}}
+			result := runClockStep(t, shortPeriod, round, crash)
+			require.Zero(t, result.CountSkippedRounds(), "restart of %v after round %d", duration, round)
+			return result
+		}
+
+		// The other members started less than a horizon ago, so their answers cannot lower the fence below the fast clock's round.
+		require.LessOrEqual(t, runRestart(2).CountUnknownRounds(), 15/3+1, "restart of %v", duration)
+
+		// Later it is fenced only if the others tick the next round before they answer. Connecting takes up to half a second.
+		maxCount := 0
+		if crashPhase+duration > shortPeriod-800*time.Millisecond {
+			maxCount = 1
+		}
+		require.LessOrEqual(t, runRestart(12).CountUnknownRounds(), maxCount, "restart of %v", duration)
 	}
 }
 
@@ -50,16 +64,16 @@ func TestKnownClockSpreadSkipsRoundsAfterAnOutage(t *testing.T) {
 	knownbug.ExpectFailure(t, "KP16", violation)
 }
 
-// countSkippedRoundsAfterClockStep steps one honest clock 15 s forward between two rounds, when no status is due.
+// runClockStep steps one honest clock 15 s forward half a period after round, when no status is due.
 // The faulty members echo each of its ticks.
-func countSkippedRoundsAfterClockStep(t *testing.T, testPeriod time.Duration, faults ...sim.Fault) int {
+func runClockStep(t *testing.T, testPeriod time.Duration, round uint64, faults ...sim.Fault) *sim.Result {
 	t.Helper()
 	const skew = 15 * time.Second
 	config, s := newAttack(10, 3)
 	config.Period = testPeriod
-	config.Rounds = 12
+	config.Rounds = round + 10
 	config.Liveness = sim.LivenessNone
-	config.Faults = []sim.Fault{{At: 2*testPeriod + testPeriod/2, Nodes: []int{0}, Effect: sim.ClockStep{Min: skew, Max: skew}}}
+	config.Faults = []sim.Fault{{At: config.GetSampleTime(round) + testPeriod/2, Nodes: []int{0}, Effect: sim.ClockStep{Min: skew, Max: skew}}}
 	config.Faults = append(config.Faults, faults...)
 	s.isDelivered = func(int, int, *wire.Message) bool { return false }
 	s.observeMessage = func(from int, message *wire.Message) {
@@ -73,7 +87,8 @@ func countSkippedRoundsAfterClockStep(t *testing.T, testPeriod time.Duration, fa
 
 	result := runAttack(t, config)
 	require.Empty(t, listUnpricedRounds(result), "period %v", testPeriod)
-	return int(result.Rounds[len(result.Rounds)-1].Round.Header.Round) - len(result.Rounds)
+	require.GreaterOrEqual(t, result.Rounds[len(result.Rounds)-1].Round.Header.Round, config.Rounds)
+	return result
 }
 
 // A quorum pauses during the handover, so the next round is due when that is published. The handover drops that round's

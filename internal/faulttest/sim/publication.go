@@ -212,7 +212,8 @@ func (s *simulation) checkResults(state *heightState, round *chain.Round, reveal
 			}
 		}
 
-		if result.IsPriced() && (min(result.Low, result.Price) < honestLow || max(result.High, result.Price) > honestHigh) {
+		if result.Estimate != chain.NoPrice && (result.Estimate < honestLow || result.Estimate > honestHigh) ||
+			result.IsPriced() && (min(result.Low, result.Price) < honestLow || max(result.High, result.Price) > honestHigh) {
 			s.failf(InvariantValidity, "round %d, pair %d: %+v is outside the honest range %s to %s",
 				round.Header.Round, pair, result, honestLow, honestHigh)
 		}

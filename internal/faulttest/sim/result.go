@@ -112,6 +112,27 @@ func (r *Result) FindRound(round uint64) *RoundResult {
 	return &r.Rounds[index]
 }
 
+// CountSkippedRounds returns the number of rounds that a header of the chain proves to have no value.
+func (r *Result) CountSkippedRounds() (count int) {
+	for _, published := range r.Rounds {
+		header := &published.Round.Header
+		count += int(header.Round - max(header.PreviousRound+1, header.Incarnation))
+	}
+	return count
+}
+
+// CountUnknownRounds returns the number of rounds up to the newest one that are neither certified nor skipped.
+func (r *Result) CountUnknownRounds() (count int) {
+	for _, published := range r.Rounds {
+		header := &published.Round.Header
+		count += int(max(header.PreviousRound+1, header.Incarnation) - header.PreviousRound - 1)
+		if !published.Round.IsCertified() {
+			count++
+		}
+	}
+	return count
+}
+
 func (s *simulation) recordEvents(n *node, output *replica.Output) {
 	for _, event := range output.Events {
 		if s.config.Trace != nil {
@@ -145,12 +166,10 @@ func (r *RoundResult) HasNoPrice() bool {
 func (r *Result) listCounts() map[string]int {
 	counts := map[string]int{"simulator events": r.EventCount, "crashes": r.CrashCount,
 		"crashes with a disk fault": r.DiskFaultCount, "evidence": r.EvidenceCount, "rounds": len(r.Rounds),
-		"checks of a deadline": r.CheckedRoundCount, "restarts": len(r.Restarts), "orphans": len(r.Orphans), "truncations": r.TruncationCount}
+		"checks of a deadline": r.CheckedRoundCount, "rounds unknown": r.CountUnknownRounds(), "rounds skipped": r.CountSkippedRounds(),
+		"restarts": len(r.Restarts), "orphans": len(r.Orphans), "truncations": r.TruncationCount}
 	for _, published := range r.Rounds {
 		header := &published.Round.Header
-		firstSkipped := max(header.PreviousRound+1, header.Incarnation)
-		counts["rounds unknown"] += int(firstSkipped - header.PreviousRound - 1)
-		counts["rounds skipped"] += int(header.Round - firstSkipped)
 		if !published.Round.IsCertified() {
 			counts["bases without a certificate"]++
 		}

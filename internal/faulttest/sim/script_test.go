@@ -118,3 +118,10 @@ func runAttack(t *testing.T, config *sim.Config) *sim.Result {
 func getPriceAge(published *sim.RoundResult) time.Duration {
 	return slices.Max(slices.Collect(maps.Values(published.StoredAt))) - time.Duration(published.Round.Header.Round)*period
 }
+
+// requireEveryRound requires that no round up to the newest one is skipped or unknown.
+func requireEveryRound(t *testing.T, result *sim.Result) {
+	t.Helper()
+	require.Zero(t, result.CountSkippedRounds(), "skipped rounds")
+	require.Zero(t, result.CountUnknownRounds(), "unknown rounds")
+}

@@ -12,19 +12,18 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
-// runReturnOfANeededMember has node 3 of 4 miss round 2, and return at returnAt. Node 2 crashes between its tick
-// and its commit for round 3. It requires a round within 5 s of the return, and round 5 on time.
-func runReturnOfANeededMember(t *testing.T, returnAt time.Duration, faults ...sim.Fault) *sim.Result {
+// runReturnOfANeededMember has node 3 of 4 miss round 2 through absence, and return at returnAt. Node 2 crashes between its tick
+// and its commit for round 3. It requires round 5 on time.
+func runReturnOfANeededMember(t *testing.T, absence sim.Effect, returnAt time.Duration, faults ...sim.Fault) *sim.Result {
 	const downAt = 3 * period / 2
 	config := sim.NewConfig(4)
 	config.Rounds, config.Liveness, config.GetDelay = 7, sim.LivenessNone, sim.NewUniformDelay(30*time.Millisecond)
 	config.Faults = append([]sim.Fault{
-		{At: downAt, Duration: returnAt - downAt, Nodes: []int{3}, Effect: sim.Crash{}},
+		{At: downAt, Duration: returnAt - downAt, Nodes: []int{3}, Effect: absence},
 		{At: 3*period - 150*time.Millisecond, Nodes: []int{2}, Effect: sim.Crash{}},
 	}, faults...)
 	result := runAttack(t, &config)
 
-	require.Less(t, result.Rounds[2].StoredAt[0]-returnAt, 5*time.Second)
 	require.NotNil(t, result.FindRound(5), "round 5 is skipped")
 	require.False(t, result.FindRound(5).HasNoPrice())
 	require.Less(t, getPriceAge(result.FindRound(5)), 5*time.Second)
@@ -34,8 +33,10 @@ func runReturnOfANeededMember(t *testing.T, returnAt time.Duration, faults ...si
 func TestReturningMemberJoinsTheCommitsOfAStalledRound(t *testing.T) {
 	for lead := 500 * time.Millisecond; lead < period; lead = lead * 3 / 2 {
 		t.Run(fmt.Sprint(lead), func(t *testing.T) {
-			result := runReturnOfANeededMember(t, 5*period-lead)
+			returnAt := 5*period - lead
+			result := runReturnOfANeededMember(t, sim.Pause{}, returnAt)
 			stalled := result.Rounds[2]
+			require.Less(t, stalled.StoredAt[0]-returnAt, 5*time.Second)
 			require.EqualValues(t, 3, stalled.Round.Header.Round)
 			require.Equal(t, 3, stalled.Round.Header.Counted.Count())
 			require.True(t, stalled.HasNoPrice(), "the returning member sampled after the deadline")
@@ -46,12 +47,27 @@ func TestReturningMemberJoinsTheCommitsOfAStalledRound(t *testing.T) {
 	}
 }
 
-// Node 1 is down from its tick for round 3 until round 4, so only node 0 has committed when node 3 completes the pulse of round 4.
+// A new process is fenced out of the stalled round, so the committee restarts in the next one that is due.
+func TestRestartedMemberEndsAStallWithTheNextDueRound(t *testing.T) {
+	for lead := 500 * time.Millisecond; lead < period; lead = lead * 3 / 2 {
+		t.Run(fmt.Sprint(lead), func(t *testing.T) {
+			result := runReturnOfANeededMember(t, sim.Crash{}, 5*period-lead)
+			require.LessOrEqual(t, result.CountUnknownRounds(), 2)
+			require.Empty(t, listUnpricedRounds(result))
+		})
+	}
+}
+
+// Node 1 is absent from its tick for round 3 until round 4, so only node 0 has committed when node 3 completes the pulse of round 4.
 func TestPulseAfterTheOwnCommitDoesNotStopTheTicks(t *testing.T) {
 	for lead := 500 * time.Millisecond; lead < period/2; lead = lead * 3 / 2 {
 		t.Run(fmt.Sprint(lead), func(t *testing.T) {
-			crash := sim.Fault{At: 3*period - 150*time.Millisecond, Duration: 4 * period / 3, Nodes: []int{1}, Effect: sim.Crash{}}
-			runReturnOfANeededMember(t, 5*period-lead, crash)
+			returnAt := 5*period - lead
+			absence := sim.Fault{At: 3*period - 150*time.Millisecond, Duration: 4 * period / 3, Nodes: []int{1}, Effect: sim.Pause{}}
+			require.Less(t, runReturnOfANeededMember(t, sim.Pause{}, returnAt, absence).Rounds[2].StoredAt[0]-returnAt, 5*time.Second)
+
+			absence.Effect = sim.Crash{}
+			runReturnOfANeededMember(t, sim.Crash{}, returnAt, absence)
 		})
 	}
 }

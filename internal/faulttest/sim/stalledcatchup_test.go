@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -33,7 +34,7 @@ func TestFaultyMembersCannotStarveTheCatchUpOfANeededMember(t *testing.T) {
 
 			var sendRequests func(height uint64)
 			sendRequests = func(height uint64) {
-				if s.Result().FindRound(stalledRound) != nil {
+				if s.Result().FindRound(stalledRound+1) != nil {
 					return
 				}
 				request := newHistoryRequest()
@@ -47,9 +48,13 @@ func TestFaultyMembersCannotStarveTheCatchUpOfANeededMember(t *testing.T) {
 				s.onStart = func() { s.Schedule(restartAt, func() { sendRequests(2) }) }
 			}
 
-			published := runAttack(t, config).FindRound(stalledRound)
-			require.NotNil(t, published, "round %d is unpublished after 7 periods", stalledRound)
-			t.Logf("price age %v", getPriceAge(published))
+			// The new process is fenced out of stalledRound.
+			result := runAttack(t, config)
+			published := result.FindRound(stalledRound + 1)
+			require.NotNil(t, published, "round %d is unpublished after 6 periods", stalledRound+1)
+			catchUpTime := result.FindRound(stalledRound - 1).StoredAt[0] - restartAt
+			t.Logf("catch-up time %v, price age %v", catchUpTime, getPriceAge(published))
+			require.Less(t, catchUpTime, period)
 			require.Less(t, getPriceAge(published), period)
 		})
 	}
@@ -61,7 +66,8 @@ func TestNeededMemberCatchesUp600RoundsWithinAPeriod(t *testing.T) {
 }
 
 // checkRecoveryWithLaggingMember restarts node 0 missedRoundCount rounds behind, just after node 1 has crashed, so the quorum
-// needs it. No member is Byzantine. It returns an error unless the next round is published within the period of 3 s.
+// needs it. No member is Byzantine. It returns an error unless node 0 catches up within the period of 3 s,
+// and the first round after its fence meets its deadline.
 func checkRecoveryWithLaggingMember(t *testing.T, missedRoundCount uint64) error {
 	const shortPeriod = 3 * time.Second
 	config := sim.NewConfig(4)
@@ -75,7 +81,8 @@ func checkRecoveryWithLaggingMember(t *testing.T, missedRoundCount uint64) error
 	}
 	result := runAttack(t, &config)
 	require.Greater(t, uint64(len(result.Rounds)), missedRoundCount, "the chain does not resume")
-	recoveryTime := result.Rounds[missedRoundCount].StoredAt[2] - restartAt
-	t.Logf("the chain resumes after %v", recoveryTime)
-	return checkDuration("the recovery time", recoveryTime, shortPeriod)
+	catchUpTime := result.Rounds[missedRoundCount-1].StoredAt[0] - restartAt
+	priceAge := result.Rounds[missedRoundCount].StoredAt[2] - config.GetSampleTime(missedRoundCount+2)
+	t.Logf("catch-up time %v, price age %v", catchUpTime, priceAge)
+	return errors.Join(checkDuration("the catch-up time", catchUpTime, shortPeriod), checkDuration("the price age", priceAge, shortPeriod))
 }

@@ -108,7 +108,7 @@ func TestBlockIsNotRequestedWhileRevealsArrive(t *testing.T) {
 	require.Len(t, h.takeMessages(), 1)
 }
 
-// Nine reveals of 400 pairs take 120 ms at 1 Mbit/s. Four more copies of them would take half a second.
+// Nine reveals of 400 pairs take 210 ms at 1 Mbit/s. Four more copies of them would take 840 ms.
 func TestBlockIsNotRequestedFromAThirdWhileTheAnswerCanBeInTransit(t *testing.T) {
 	h := newPriceHeight(10, 400)
 	h.deliverReveals(0)
@@ -118,8 +118,8 @@ func TestBlockIsNotRequestedFromAThirdWhileTheAnswerCanBeInTransit(t *testing.T)
 		return len(h.takeMessages())
 	}
 	require.Equal(t, 1, requestAfter(h.members.Timing.Idle))
-	require.Zero(t, requestAfter(150*time.Millisecond))
-	require.Equal(t, 4, requestAfter(150*time.Millisecond))
+	require.Zero(t, requestAfter(225*time.Millisecond))
+	require.Equal(t, 4, requestAfter(225*time.Millisecond))
 }
 
 func TestRepairSkipsNeighborsWhoseOwnEntriesAreMissing(t *testing.T) {
@@ -240,9 +240,9 @@ func TestLeaderGetsTheRestOfAnOfferOnceAheadOfOtherRequests(t *testing.T) {
 	}
 }
 
-// 96 KiB are 6 reveals of 4,000 pairs.
+// 96 KiB are 6 reveals of 2,200 pairs.
 func TestHoldingsAreReportedOnceManyRevealsFollowTheFreeze(t *testing.T) {
-	h := newPriceHeight(20, 4000)
+	h := newPriceHeight(20, 2200)
 	h.deliverReveals(listMembers(10)...)
 	h.NewAnnouncement(h.pool.BuildAll())
 	h.deliverReveals(listMembers(16)[10:]...)

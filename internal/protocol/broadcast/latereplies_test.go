@@ -22,7 +22,7 @@ func (h *priceHeight) countRepliesInAMinute(sendRequest func(member int)) (count
 }
 
 func TestLateRequestsForRevealsAreLimitedByCountAndBySize(t *testing.T) {
-	for pairCount, expectedCount := range map[int]int{400: 32, 8192: 2} {
+	for pairCount, expectedCount := range map[int]int{400: 32, 6000: 2, 8192: 1} {
 		h := newPriceHeight(40, pairCount)
 		h.deliverReveals(listMembers(40)...)
 		count := h.countRepliesInAMinute(func(member int) { h.AnswerEntryRequest(member, h.pool.Possible, true) })

@@ -14,7 +14,9 @@ import (
 func TestConflictingVotesAreVerifiedAfterTheRound(t *testing.T) {
 	for signer, expectedCount := range map[int]int{faultyMember: 1, nonMember: 0} {
 		network := newLockstepNetwork(t, [lockstepMemberCount][]*wire.Record{})
-		network.runStep()
+		for range 10 {
+			network.runStep()
+		}
 		for block := range byte(2) {
 			vote := chain.Vote{Kind: chain.Notarize, View: 1, BlockHash: chain.Hash{block}}
 			share := chaintest.NewKey(signer).SignShare(vote.Message(new(network.genesis.Tip()).Scope(), 1))

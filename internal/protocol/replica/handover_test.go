@@ -86,7 +86,8 @@ func TestPowerLossOfEveryNodeAtEachStepOfAHandover(t *testing.T) {
 				)
 				result := runScenario(t, config)
 				require.Positive(t, result.CrashCount)
-				require.NotNil(t, result.FindRound(round))
+				require.NotNil(t, result.FindRound(round+1))
+				require.LessOrEqual(t, result.CountUnknownRounds(), 1)
 				requireFinalCommittee(t, result)
 			})
 		}
@@ -131,18 +132,18 @@ func TestWholeCommitteeIsReplacedOverThreeEpochs(t *testing.T) {
 	}
 }
 
-// The new committee is cut off during the handover, so only the departing members hold its certificate.
+// The new committee is cut off after the second approval, so only the departing members hold its certificate.
 func TestDepartingMembersRetireOnlyAfterTheNewCommitteeCertifies(t *testing.T) {
 	config := newHandoverConfig(8, sim.ListNodes(0, 4), sim.ListNodes(4, 8))
 	config.StopsRetired, config.Liveness = true, sim.LivenessNone
-	config.Faults = append(config.Faults, sim.Fault{At: 5 * period / 2, Nodes: sim.ListNodes(0, 4), Effect: sim.Partition{}})
+	config.Faults = append(config.Faults, sim.Fault{At: 3*period - time.Second, Nodes: sim.ListNodes(0, 4), Effect: sim.Partition{}})
 	result := runScenario(t, config)
 	require.Equal(t, result.Committees[1].Hash(), result.Rounds[len(result.Rounds)-1].Round.Header.NextCommitteeHash)
 	require.Equal(t, replica.StateActive, result.Nodes[0].Status.State)
 
 	config.Faults[len(config.Faults)-1].Duration, config.Liveness = 3*period, sim.LivenessDeadlines
 	result = runScenario(t, config)
-	requireRecovery(t, result, 11*period/2)
+	requireRecovery(t, result, 6*period-time.Second)
 	require.Zero(t, result.Nodes[0].Status)
 }
 
@@ -150,9 +151,11 @@ func TestDepartingMembersRetireOnlyAfterTheNewCommitteeCertifies(t *testing.T) {
 func TestWeightsOfARoundAreThoseOfItsOwnCommittee(t *testing.T) {
 	config := newHandoverConfig(7, sim.ListNodes(0, 7), sim.ListNodes(0, 7))
 	config.Committees[0].Weights, config.Liveness = []uint64{3, 3, 3, 1, 1, 1, 1}, sim.LivenessNone
-	config.Faults = append(config.Faults, sim.Fault{At: 3 * period / 2, Nodes: sim.ListNodes(3, 7), Effect: sim.Crash{}})
+	// Their peers notice the crash only after the second approval.
+	config.Faults = append(config.Faults, sim.Fault{At: 3*period - time.Second, Nodes: sim.ListNodes(3, 7), Effect: sim.Crash{IsSilent: true}})
 	result := runScenario(t, config)
 	require.Len(t, result.Rounds, 3)
+	require.True(t, result.Rounds[2].Round.Header.IsHandover())
 	require.EqualValues(t, 9, result.Rounds[2].Round.Results[0].CountedWeight)
 }
 

@@ -53,7 +53,7 @@ func TestRepliesAreLimitedByKind(t *testing.T) {
 		"large replies must not use up the limit of small ones")
 }
 
-// A member asks for a round of 288 kB every 2 ms: between rounds, and between a pulse and its sample time.
+// A member asks for a round of 421 kB every 2 ms: between rounds, and between a pulse and its sample time.
 func TestSyncRepliesArePacedBySize(t *testing.T) {
 	const window = 200 * time.Millisecond
 	request := []*wire.Message{{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}}}
@@ -87,7 +87,7 @@ func TestReconnectsResetTheLimitOnRepeatedSyncRequestsOnce(t *testing.T) {
 	for at := 2*period - 4*time.Second; at < 2*period-time.Second; at += 500 * time.Millisecond {
 		reconnects = append(reconnects, sim.Fault{At: at, Nodes: []int{faultyMember}, Effect: sim.Disconnect{}})
 	}
-	require.InDelta(t, 288_000, measureRepeatedSyncSize(t, reconnects...)-measureRepeatedSyncSize(t), 10_000)
+	require.InDelta(t, 421_000, measureRepeatedSyncSize(t, reconnects...)-measureRepeatedSyncSize(t), 10_000)
 }
 
 func TestOffenderCanCatchUp(t *testing.T) {
@@ -118,7 +118,7 @@ func TestRepeatedDocumentRequestsReceiveFewCopies(t *testing.T) {
 	require.Equal(t, 3+2, copyCount, "the burst, and one per 10 s")
 }
 
-// measureRepeatedSyncSize has a member ask for one round of 288 kB every 20 ms, for 4 s between rounds.
+// measureRepeatedSyncSize has a member ask for one round of 421 kB every 20 ms, for 4 s between rounds.
 func measureRepeatedSyncSize(t *testing.T, faults ...sim.Fault) int {
 	request := []*wire.Message{{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}}}
 	config := newInjectionConfig(faultyMember, -5*time.Second, func() []*wire.Message { return request })

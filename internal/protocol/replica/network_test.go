@@ -38,11 +38,11 @@ func (emptyHistory) RoundAtHeight(uint64) (*chain.Round, error)     { return nil
 func (emptyHistory) Transcript(uint64) (*chain.Transcript, error)   { return nil, errNotStored }
 func (emptyHistory) Committee(chain.Hash) (*chain.Committee, error) { return nil, errNotStored }
 
-// newLockstepNetwork starts and connects all members at the sample time of round 1.
+// newLockstepNetwork starts and connects all members just before round 1 is ticked.
 func newLockstepNetwork(t *testing.T, logs [lockstepMemberCount][]*wire.Record) *lockstepNetwork {
 	n := &lockstepNetwork{genesis: chaintest.NewBuilder(lockstepMemberCount, 1, 1000).Tip.Genesis}
 	n.genesis.PeriodMs = 30_000
-	n.now = replica.Instant{Monotonic: time.Second, Wall: time.UnixMilli(n.genesis.SampleTimeMs(1))}
+	n.now = replica.Instant{Monotonic: time.Second, Wall: time.UnixMilli(n.genesis.SampleTimeMs(1)).Add(-350 * time.Millisecond)}
 
 	for member, log := range logs {
 		key := chaintest.NewKey(member)

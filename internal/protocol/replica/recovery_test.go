@@ -32,7 +32,7 @@ func listCrashes(sealHeight uint64) (crashes []sim.Crash) {
 	return crashes
 }
 
-// With node 3 down, every restarted member must resend the votes in its log.
+// With node 3 down, the quorum needs every restarted member. Round 2 is kept if the logged votes can certify it.
 func TestPowerLossOfEveryNodeAtEachStep(t *testing.T) {
 	for index, crash := range listCrashes(3) {
 		t.Run(fmt.Sprintf("%+v", crash), func(t *testing.T) {
@@ -42,42 +42,40 @@ func TestPowerLossOfEveryNodeAtEachStep(t *testing.T) {
 				{At: 3 * period / 2, Duration: time.Second, Nodes: []int{0, 1, 2}, Effect: crash}}
 			result := runScenario(t, config)
 			require.Greater(t, result.CrashCount, 1)
-			require.True(t, result.FindRound(2).Round.Results[0].IsPriced())
-			require.Less(t, getPriceAge(result.FindRound(2)), period)
+			isLogged := crash.Step == sim.StepNone || crash.Step == sim.StepMessages
+			isLastVote := crash.Trigger.After == sim.ClassNotarize && crash.Trigger.Height == 4 && !crash.Trigger.IsShared
+			if crash.Trigger.AfterPublication || isLastVote && isLogged {
+				require.NotNil(t, result.FindRound(2))
+				require.True(t, result.FindRound(2).Round.Results[0].IsPriced())
+				require.Less(t, getPriceAge(result.FindRound(2)), period)
+			}
+			require.True(t, result.FindRound(3).Round.Results[0].IsPriced())
+			require.Less(t, getPriceAge(result.FindRound(3)), time.Second)
+			require.Zero(t, result.CountSkippedRounds())
 			require.Zero(t, result.EvidenceCount)
 		})
 	}
 }
 
+// The restarted member is fenced, but its logged commit and reveal need no new signature. It is the third with a price.
 func TestRestartedMemberRevealsTheReportThatItCommittedTo(t *testing.T) {
 	config := newLANConfig(4)
-	config.Faults = []sim.Fault{{At: period / 2, Nodes: []int{3}, Effect: sim.Crash{}},
+	config.Faults = []sim.Fault{{Nodes: []int{3}, Effect: sim.SourceOutage{Pairs: []int{0, 1}}},
 		{At: period / 2, Duration: time.Second, Nodes: []int{0}, Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassCommit}}}}
-	// The peers ask for the commit after the restart only if they lack it.
-	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
-		return p.From == 0 && p.Class == sim.ClassCommit && p.SentAt < period+time.Second
-	})
 	log := recordMessages(&config)
 	result := runScenario(t, config)
-	commits := log.findMessages(0, 1, sim.ClassCommit)
-	require.GreaterOrEqual(t, commits[len(commits)-1].at, period+time.Second)
-	require.True(t, proto.Equal(commits[0].Message, commits[len(commits)-1].Message))
-	require.True(t, result.Rounds[0].Round.Header.Counted.Has(0))
+	require.GreaterOrEqual(t, log.findMessages(0, 2, sim.ClassReveal)[0].at, period+time.Second)
+	require.Empty(t, log.findMessages(0, 2, sim.ClassNotarize))
+	require.False(t, result.FindRound(1).HasNoPrice())
 }
 
 // Node 0 votes for the full set of reveals, which can be final at once. After its restart it cannot
 // get node 1's reveal again. If it froze the smaller set, it could notarize a second block.
-func TestRestartKeepsTheFrozenSet(t *testing.T) {
+func TestRestartedMemberVotesForNoSmallerSet(t *testing.T) {
 	config := newLANConfig(4)
 	const restartAt, healAt = period + 500*time.Millisecond, period + 10*time.Second
-	config.Faults = []sim.Fault{
-		{
-			At:       period / 2,
-			Duration: 500 * time.Millisecond,
-			Nodes:    []int{0},
-			Effect:   sim.Crash{Trigger: sim.Trigger{After: sim.ClassNotarize, Height: 2}},
-		},
-	}
+	crash := sim.Crash{Trigger: sim.Trigger{After: sim.ClassNotarize, Height: 2}}
+	config.Faults = []sim.Fault{{At: period / 2, Duration: 500 * time.Millisecond, Nodes: []int{0}, Effect: crash}}
 	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
 		if p.Message.Height != 2 || p.SentAt > healAt {
 			return false
@@ -88,14 +86,14 @@ func TestRestartKeepsTheFrozenSet(t *testing.T) {
 		return p.Class >= sim.ClassProposal && p.Class <= sim.ClassFinalization
 	})
 	log := recordMessages(&config)
-	runScenario(t, config)
-	announcements := log.findMessages(0, 2, sim.ClassFrozen)
-	require.Greater(t, announcements[len(announcements)-1].at, restartAt)
-	for _, announcement := range announcements {
-		require.True(t, proto.Equal(announcements[0].Message, announcement.Message))
+	result := runScenario(t, config)
+	votes := log.findMessages(0, 2, sim.ClassNotarize)
+	require.Greater(t, votes[len(votes)-1].at, restartAt)
+	for _, vote := range votes {
+		require.True(t, proto.Equal(votes[0].Message, vote.Message))
 	}
-	require.True(t, chain.Bitmap(announcements[0].GetFrozen().Members).Has(1))
 	require.False(t, chain.Bitmap(log.findMessages(2, 2, sim.ClassFrozen)[0].GetFrozen().Members).Has(1))
+	require.True(t, result.FindRound(1).Round.Header.Counted.Has(1))
 }
 
 // Twins make the members build different blocks. Each member restarts after it has voted to
@@ -125,15 +123,17 @@ func TestRestartBetweenNotarizationAndFinalizationWithTwins(t *testing.T) {
 	require.Greater(t, otherBlockCount, 10)
 }
 
-func TestMemberThatLostItsLogDoesNotVoteAtExactlyTwoHeights(t *testing.T) {
+func TestMemberThatLostItsLogMissesOnlyARoundThatIsTicked(t *testing.T) {
 	for _, disk := range []sim.DiskFault{sim.DiskWiped, sim.DiskLogLost} {
-		config := newLANConfig(4)
-		config.Faults = []sim.Fault{{At: 3 * period / 2, Duration: time.Second, Nodes: []int{0}, Effect: sim.Crash{Disk: disk}}}
-		log := recordMessages(&config)
-		result := runScenario(t, config)
-		require.Equal(t, 1, result.DiskFaultCount)
-		for height, isVoting := range map[uint64]bool{2: true, 3: false, 4: false, 5: true} {
-			require.Equal(t, isVoting, len(log.findMessages(0, height, sim.ClassNotarize)) > 0, "height %d", height)
+		for restartAt, isTicked := range map[time.Duration]bool{2*period - time.Second: false, 2*period - 200*time.Millisecond: true} {
+			config := newLANConfig(4)
+			config.Faults = []sim.Fault{{At: 3 * period / 2, Duration: restartAt - 3*period/2, Nodes: []int{0}, Effect: sim.Crash{Disk: disk}}}
+			log := recordMessages(&config)
+			result := runScenario(t, config)
+			require.Equal(t, 1, result.DiskFaultCount)
+			for height, isVoting := range map[uint64]bool{2: true, 3: !isTicked, 4: !isTicked, 5: true} {
+				require.Equal(t, isVoting, len(log.findMessages(0, height, sim.ClassNotarize)) > 0, "height %d, start at %v", height, restartAt)
+			}
 		}
 	}
 }
