@@ -38,21 +38,14 @@ func DecodeCommittee(data []byte) (*Committee, error) {
 
 // computeHash requires a valid document. From version 2 on it hashes a summary, which is all that a contract needs for a handover.
 func (c *Committee) computeHash() Hash {
-	bodyHash := c.encode(newMessage(c.ProtocolVersion, "committee")).hash()
 	if c.ProtocolVersion == Format1 {
-		return bodyHash
+		return c.hashBody()
 	}
-	k := newKeccak()
-	var keyLeaves, pairLeaves []Hash
-	for index := range c.Members {
-		keyLeaves = append(keyLeaves, k.hash(encoder(nil).uint64(c.Members[index].Weight).fixed(c.Members[index].BLSPublicKey[:])))
-	}
-	for _, pair := range c.listPairsByID() {
-		pairLeaves = append(pairLeaves, k.hash([]byte(pair)))
-	}
-	keyRoot, pairRoot := getRoot(buildLevels(keyLeaves, k.hashNode)), getRoot(buildLevels(pairLeaves, k.hashNode))
-	return k.hash(newMessage(c.ProtocolVersion, "committee").uint16(len(c.Members)).uint64(c.totalWeight).fixed(c.BLSKeySum[:]).
-		fixed(keyRoot[:]).uint16(len(pairLeaves)).fixed(pairRoot[:]).fixed(bodyHash[:]))
+	return newKeccak().hash(c.AppendSummary(newMessage(c.ProtocolVersion, "committee")))
+}
+
+func (c *Committee) hashBody() Hash {
+	return c.encode(newMessage(c.ProtocolVersion, "committee")).hash()
 }
 
 func (c *CommitteeDocument) encode(e encoder) encoder {

@@ -41,10 +41,16 @@ type Header struct {
 // Hash identifies the header, and is the block hash that members sign.
 // In format 2 it hashes a summary, which is all that a contract needs to verify prices.
 func (h *Header) Hash() Hash {
-	bodyHash := h.encode(newMessage(h.FormatVersion, "header")).hash()
 	if !h.hasFormat2Fields() {
-		return bodyHash
+		return h.hashBody()
 	}
+	return newKeccak().hash(h.AppendSummary(newMessage(h.FormatVersion, "header")))
+}
+
+func (h *Header) hashBody() Hash { return h.encode(newMessage(h.FormatVersion, "header")).hash() }
+
+// AppendSummary appends the inputs of the outer hash of a header of format 2.
+func (h *Header) AppendSummary(data []byte) []byte {
 	var flags uint8
 	if h.CountsAllSealed() {
 		flags |= countsAllSealedFlag
@@ -52,9 +58,13 @@ func (h *Header) Hash() Hash {
 	if h.IsHandover() {
 		flags |= handoverFlag
 	}
-	return newKeccak().hash(newMessage(h.FormatVersion, "header").uint64(h.Round).int64(h.TimestampMs).int64(h.PreviousTimestampMs).
-		uint8(flags).fixed(h.ResultsRoot[:]).fixed(bodyHash[:]))
+	bodyHash := h.hashBody()
+	return encoder(data).uint64(h.Round).int64(h.TimestampMs).int64(h.PreviousTimestampMs).uint8(flags).fixed(h.ResultsRoot[:]).
+		fixed(bodyHash[:])
 }
+
+// AppendEncoding appends the canonical encoding.
+func (h *Header) AppendEncoding(data []byte) []byte { return h.encode(data) }
 
 // The flags of a header's summary.
 const (

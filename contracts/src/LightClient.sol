@@ -1,0 +1,277 @@
+// SPDX-License-Identifier: Apache-2.0
+pragma solidity ^0.8.28;
+
+import {Committees} from "./Committees.sol";
+import {Header, Headers} from "./Headers.sol";
+
+/// @notice The parameters of a network's genesis file.
+struct Network {
+    bytes32 networkId;
+    uint64 genesisTimeMs;
+    uint64 periodMs;
+    uint64 maxClockSkewMs;
+}
+
+/// @notice Fields of a recent header of format 2, which the deployer trusts.
+struct Checkpoint {
+    bytes32 hash;
+    uint64 round;
+    uint64 incarnation;
+    uint64 timestampMs;
+    bytes32 nextCommitteeHash;
+}
+
+/// @notice Every status but Active is permanent.
+enum Status {
+    Active,
+    Forked,
+    Truncated,
+    Expired
+}
+
+/// @notice What the light client knows about the newest header that it has accepted. It fits one storage slot.
+struct Tip {
+    uint40 round;
+    uint40 incarnation;
+    uint40 time;
+    Status status;
+    bool isHandover;
+    // The prefix only detects conflicts. No header is accepted because of it.
+    bytes15 hashPrefix;
+}
+
+/// @notice Follows the committees and restarts of an oracle network. It has no owner, and anybody may call every function.
+abstract contract LightClient {
+    using Committees for address;
+    using Headers for Header;
+
+    struct RetiredTerm {
+        address table;
+        uint40 handoverRound;
+        uint40 evidenceDeadline;
+        bytes32 handoverHash;
+    }
+
+    /// @dev The keys of a retired committee are assumed to stay secret for this long.
+    uint256 private constant TRUST_PERIOD = 14 days;
+    /// @dev Retired keys can also sign false evidence, so they count only for as long as a forged handover needs to be noticed.
+    uint256 private constant EVIDENCE_PERIOD = 1 days;
+    /// @dev A block's timestamp is that of the start of its slot, and so precedes the rounds of its last transactions.
+    uint256 private constant MAX_BLOCK_LAG_MS = 15_000;
+
+    bytes32 public immutable NETWORK_ID;
+    /// @notice The round of the header that the deployer has trusted. Only later rounds count as evidence of a fork.
+    uint256 public immutable CHECKPOINT_ROUND;
+    uint256 private immutable GENESIS_TIME_MS;
+    uint256 private immutable PERIOD_MS;
+    uint256 internal immutable MAX_CLOCK_SKEW_MS;
+
+    Tip internal tip;
+    address private table;
+    mapping(bytes32 committeeHash => RetiredTerm term) public retiredTerms;
+
+    event CommitteeActivated(bytes32 indexed committeeHash, uint256 previousRound);
+    event RestartFollowed(uint256 incarnation);
+    event VerifierStopped(Status status);
+
+    /// @notice The verifier accepts and serves nothing any more.
+    error Stopped(Status status);
+    /// @notice The round's sample time is too far ahead of block.timestamp.
+    error FutureRound(uint256 round);
+    /// @notice The header is not of the verifier's incarnation. A later one needs submitHistory first.
+    error WrongIncarnation(uint256 incarnation, uint256 expectedIncarnation);
+    /// @notice The committee's last round is known, so its successor needs submitHandover first.
+    error TermEnded(uint256 lastRound);
+    /// @notice The header names no new committee.
+    error NotHandover();
+    /// @notice The headers do not contradict each other.
+    error NotFork();
+    /// @notice The header's round is below `minRound`.
+    error OutdatedHeader(uint256 round, uint256 minRound);
+    /// @notice The ancestor is not the first header from `tipRound` on.
+    error WrongAncestor(uint256 tipRound);
+    /// @notice The committee is neither active nor recently retired.
+    error UnknownCommittee(bytes32 committeeHash);
+
+    /// @param committee The committee that follows `checkpoint`, as in submitHandover.
+    constructor(Network memory network, Checkpoint memory checkpoint, bytes memory committee) {
+        NETWORK_ID = network.networkId;
+        GENESIS_TIME_MS = network.genesisTimeMs;
+        PERIOD_MS = network.periodMs;
+        MAX_CLOCK_SKEW_MS = network.maxClockSkewMs;
+        CHECKPOINT_ROUND = checkpoint.round;
+
+        Header memory header;
+        (header.hash, header.round, header.incarnation) = (checkpoint.hash, checkpoint.round, checkpoint.incarnation);
+        header.timestampMs = checkpoint.timestampMs;
+        setTip(header, computeTime(header), false);
+        checkActive();
+        activateCommittee(checkpoint.nextCommitteeHash, committee);
+    }
+
+    /// @notice Replaces the committee by the successor that its last header names. Stops the verifier if it has accepted a later round.
+    /// @param encodedHeader The summary and the body.
+    /// @param committee The successor's summary, and y.c0[48] y.c1[48] of its negated key sum.
+    function submitHandover(bytes calldata encodedHeader, bytes calldata certificate, bytes calldata committee) external {
+        checkActive();
+        Header memory header = Headers.decodeWithBody(encodedHeader);
+        if (!header.isHandover) revert NotHandover();
+        checkFollowsCheckpoint(header);
+        if (header.incarnation > tip.incarnation) revert WrongIncarnation(header.incarnation, tip.incarnation);
+        header.verifyLink(certificate, NETWORK_ID, table);
+        bool isNext = header.round > tip.round && !tip.isHandover && header.incarnation == tip.incarnation;
+        if (!isNext && !isTip(header)) return stop(Status.Forked);
+
+        uint256 time = computeTime(header);
+        uint256 evidenceDeadline = min(block.timestamp + EVIDENCE_PERIOD, time + TRUST_PERIOD);
+        retiredTerms[table.getHash()] = RetiredTerm(table, uint40(header.round), uint40(evidenceDeadline), header.hash);
+        setTip(header, time, false);
+        activateCommittee(header.nextCommitteeHash, committee);
+    }
+
+    /// @notice Moves to a header of any later round or incarnation if the tip is in its history, and stops the verifier if not.
+    /// @param encodedHeader The summary and the body of a header of the active committee.
+    /// @param encodedAncestor The same for the first header of its chain from the tip's round on.
+    /// @param proof The ancestor's leaf and path in the header's history. It is empty if they are the same header.
+    function submitHistory(bytes calldata encodedHeader, bytes calldata certificate, bytes calldata encodedAncestor, bytes calldata proof)
+        external
+    {
+        checkActive();
+        Header memory header = Headers.decodeWithBody(encodedHeader);
+        Header memory ancestor = Headers.decodeWithBody(encodedAncestor);
+        if (header.incarnation < tip.incarnation) revert WrongIncarnation(header.incarnation, tip.incarnation);
+        if (ancestor.previousRound >= tip.round || ancestor.round < tip.round) revert WrongAncestor(tip.round);
+        if (ancestor.hash != header.hash && !ancestor.hasLeaf(header.verifyHistoryLeaf(ancestor, proof))) revert WrongAncestor(tip.round);
+        header.verifyLink(certificate, NETWORK_ID, table);
+
+        if (!isTip(ancestor)) return stop(ancestor.incarnation > tip.round ? Status.Truncated : Status.Forked);
+        if (header.round == tip.round) return;
+        if (tip.isHandover) return stop(Status.Forked);
+        if (header.incarnation != tip.incarnation) emit RestartFollowed(header.incarnation);
+        setTip(header, computeTime(header), header.isHandover);
+    }
+
+    /// @notice Stops the verifier, given two final headers that no chain contains together. The first has the lower or the same round.
+    /// @param committeeHashes The signers of each header: the active committee, or one that has retired within the last day.
+    /// @param encodedHeaders The summaries. The second needs its body, unless the rounds and heights show the conflict.
+    /// @param proof If the headers do not show the conflict, the leaf and path at the first one's height in the second one's history.
+    function submitFork(
+        bytes32[2] calldata committeeHashes,
+        bytes[2] calldata encodedHeaders,
+        bytes[2] calldata certificates,
+        bytes calldata proof
+    ) external {
+        checkActive();
+        Header memory earlier = Headers.decode(encodedHeaders[0]);
+        Header memory later = Headers.decode(encodedHeaders[1]);
+        checkFollowsCheckpoint(earlier);
+        if (later.round < earlier.round) revert OutdatedHeader(later.round, earlier.round);
+        earlier.verifyFinal(certificates[0], NETWORK_ID, findTable(committeeHashes[0]));
+        later.verifyFinal(certificates[1], NETWORK_ID, findTable(committeeHashes[1]));
+        if (!earlier.isFork(later, committeeHashes[0] == committeeHashes[1], proof)) revert NotFork();
+        stop(Status.Forked);
+    }
+
+    /// @notice Stops the verifier, given a header of a committee that has retired within the last day, and that contradicts
+    /// the submitted handover: another handover, or any other header from that round on.
+    /// @param encodedHeader The summary and the body.
+    function challengeHandover(bytes32 committeeHash, bytes calldata encodedHeader, bytes calldata certificate) external {
+        checkActive();
+        RetiredTerm memory term = getRetiredTerm(committeeHash);
+        Header memory header = Headers.decodeWithBody(encodedHeader);
+        checkFollowsCheckpoint(header);
+        if (header.hash == term.handoverHash || !header.isHandover && header.round < term.handoverRound) revert NotFork();
+        header.verifyLink(certificate, NETWORK_ID, term.table);
+        stop(Status.Forked);
+    }
+
+    /// @notice Stores the keys of up to 120 more members, from the last one backwards. Once all are stored, certificates need no keys.
+    /// @param keys u64(weight) bls_public_key[96] y.c0[48] y.c1[48] of each of them, and their multiproof in the key tree.
+    function storeKeys(bytes calldata keys) external {
+        checkActive();
+        table = table.extendTable(keys);
+    }
+
+    /// @notice Returns the tip, with the present status, and the active committee with the number of its keys that are not stored.
+    function getState() external view returns (Tip memory currentTip, bytes32 committeeHash, uint256 missingKeyCount) {
+        currentTip = tip;
+        currentTip.status = getStatus();
+        return (currentTip, table.getHash(), table.countMissingKeys());
+    }
+
+    /// @notice Verifies the certificate of `header`, whose result of computeTime is `time`, and moves the tip to it if it is newer.
+    /// @return isAccepted It is false if the header proves a fork, which has then stopped the verifier.
+    function acceptHeader(Header memory header, uint256 time, bytes calldata certificate) internal returns (bool isAccepted) {
+        if (tip.isHandover && header.round > tip.round) revert TermEnded(tip.round);
+        header.verifyFinal(certificate, NETWORK_ID, table);
+        if (header.incarnation != tip.incarnation) revert WrongIncarnation(header.incarnation, tip.incarnation);
+        if (header.round > tip.round) {
+            setTip(header, time, header.isHandover);
+        } else if (!isTip(header) && (header.round == tip.round || header.isHandover)) {
+            checkFollowsCheckpoint(header);
+            stop(Status.Forked);
+            return false;
+        }
+        return true;
+    }
+
+    /// @notice Returns the time from which the age of a header counts, in Unix seconds. Reverts for a round of the future.
+    function computeTime(Header memory header) internal view returns (uint256) {
+        uint256 sampleTimeMs = computeSampleTimeMs(header.round);
+        if (sampleTimeMs > block.timestamp * 1000 + PERIOD_MS + MAX_CLOCK_SKEW_MS + MAX_BLOCK_LAG_MS) revert FutureRound(header.round);
+        return min(header.timestampMs, sampleTimeMs) / 1000;
+    }
+
+    function computeSampleTimeMs(uint256 round) internal view returns (uint256) {
+        return GENESIS_TIME_MS + round * PERIOD_MS;
+    }
+
+    function checkActive() internal view {
+        Status status = getStatus();
+        if (status != Status.Active) revert Stopped(status);
+    }
+
+    function getTable() internal view returns (address) {
+        return table;
+    }
+
+    function activateCommittee(bytes32 committeeHash, bytes memory committee) private {
+        table = Committees.createTable(committeeHash, committee);
+        emit CommitteeActivated(committeeHash, tip.round);
+    }
+
+    function setTip(Header memory header, uint256 time, bool isHandover) private {
+        tip = Tip(uint40(header.round), uint40(header.incarnation), uint40(time), Status.Active, isHandover, bytes15(header.hash));
+    }
+
+    function stop(Status status) private {
+        tip.status = status;
+        emit VerifierStopped(status);
+    }
+
+    function getStatus() private view returns (Status) {
+        return tip.status == Status.Active && block.timestamp > tip.time + TRUST_PERIOD ? Status.Expired : tip.status;
+    }
+
+    function isTip(Header memory header) private view returns (bool) {
+        return header.round == tip.round && bytes15(header.hash) == tip.hashPrefix;
+    }
+
+    /// @dev The deployer has chosen a branch, so the evidence that stopped an earlier verifier cannot stop this one.
+    function checkFollowsCheckpoint(Header memory header) private view {
+        if (header.round <= CHECKPOINT_ROUND) revert OutdatedHeader(header.round, CHECKPOINT_ROUND + 1);
+    }
+
+    function findTable(bytes32 committeeHash) private view returns (address) {
+        return committeeHash == table.getHash() ? table : getRetiredTerm(committeeHash).table;
+    }
+
+    function getRetiredTerm(bytes32 committeeHash) private view returns (RetiredTerm memory term) {
+        term = retiredTerms[committeeHash];
+        if (block.timestamp > term.evidenceDeadline) revert UnknownCommittee(committeeHash);
+    }
+
+    function min(uint256 a, uint256 b) private pure returns (uint256) {
+        return a < b ? a : b;
+    }
+}

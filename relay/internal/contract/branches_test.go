@@ -1,0 +1,239 @@
+package contract_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/relay/internal/contract"
+)
+
+// addRestart restarts the chain from its tip, and returns the first round after that.
+func (f *fixture) addRestart(incarnation uint64) *chain.Round {
+	f.builder.Restart(incarnation)
+	return f.addRound(chaintest.Options{})
+}
+
+func TestRestartIsFollowed(t *testing.T) {
+	for name, roundCount := range map[string]int{"the tip is the base": 0, "rounds lie between the tip and the base": 5} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 4, 8)
+			tip := f.addPricedRound("100")
+			require.NoError(t, f.submitUpdate(tip))
+			orphan := f.clone(t).addRound(chaintest.Options{Round: 19})
+			for range roundCount {
+				f.addRound(chaintest.Options{})
+			}
+			first := f.addRestart(20)
+			f.addRestart(30)
+			latest := f.addPricedRound("101")
+			requireRevert(t, "WrongIncarnation", f.submitUpdate(latest))
+			requireRevert(t, "WrongAncestor", f.send(f.encodeHistory(latest, first)))
+			requireRevert(t, "WrongAncestor", f.send(f.encodeHistory(latest, f.rounds[0])))
+
+			require.NoError(t, f.send(f.encodeHistory(latest, tip)))
+			require.NoError(t, f.submitUpdate(latest))
+			f.requirePrice("101")
+			requireRevert(t, "WrongIncarnation", f.submitUpdate(orphan, "T4-USD"))
+			requireRevert(t, "NotFork", f.submitFork(orphan, latest, nil))
+			requireRevert(t, "WrongIncarnation", f.send(f.encodeHistory(first, tip)))
+		})
+	}
+}
+
+func TestTruncationStopsTheVerifier(t *testing.T) {
+	for name, submit := range map[string]func(*fixture, *chain.Round) error{
+		"stored round": func(f *fixture, round *chain.Round) error { return f.submitUpdate(round) },
+		"round that a consumer has proven": func(f *fixture, round *chain.Round) error {
+			return f.send(encodeProvePriceAfter(f.encodeUpdate(round), round.Header.TimestampMs, noLimits))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 4, 1)
+			orphan := f.clone(t).addPricedRound("100")
+			require.NoError(t, submit(f, orphan))
+			first := f.addRestart(10)
+			single := f.clone(t)
+			require.NoError(t, single.send(f.encodeHistory(first, first)))
+			single.requireStopped(contract.Truncated)
+
+			// A second restart, whose base is above the lost round, must not hide the first.
+			latest := f.addRestart(20)
+			requireRevert(t, "WrongAncestor", f.send(f.encodeHistory(latest, latest)))
+			requireRevert(t, "WrongAncestor", f.send(f.encodeHistory(latest, orphan)))
+			require.NoError(t, f.send(f.encodeHistory(latest, first)))
+			f.requireStopped(contract.Truncated)
+
+			f.deployVerifier(latest)
+			requireRevert(t, "WrongIncarnation", f.submitUpdate(orphan))
+			require.NoError(t, f.submitUpdate(f.addPricedRound("101")))
+			f.requirePrice("101")
+		})
+	}
+}
+
+func TestRestartProvesAHandoverButNoPrice(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	base := f.addPricedRound("100")
+	base.Certificate = f.builder.Restart(3)
+	requireRevert(t, "NotFinal", f.send(encodeUncheckedUpdate(t, base, f.getCommittee(base))))
+	requireRevert(t, "NotFinal", f.send(f.encodeHistory(base, f.rounds[0])))
+
+	handover := f.addHandover(f.newSuccessor(10))
+	tip := f.builder.Tip
+	handover.Certificate = f.builder.Restart(20)
+	f.builder.Tip = tip
+	requireRevert(t, "WrongIncarnation", f.submitHandover(handover))
+	require.NoError(t, f.send(f.encodeHistory(handover, f.rounds[0])))
+	requireRevert(t, "NotFinal", f.send(encodeUncheckedUpdate(t, handover, f.getCommittee(handover))))
+	require.NoError(t, f.submitHandover(handover))
+	require.NoError(t, f.submitUpdate(f.addPricedRound("101")))
+	f.requirePrice("101")
+}
+
+func TestProvePriceAfterRefusesTimesThatARestartMayHaveDropped(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	first := f.addRestart(10)
+	later := f.addRound(chaintest.Options{Round: 30})
+	require.NoError(t, f.send(f.encodeHistory(first, f.rounds[0])))
+	requireRevert(t, "UnknownRound", f.send(encodeProvePriceAfter(f.encodeUpdate(first), genesisTimeMs+1500, noLimits)))
+	require.NoError(t, f.send(encodeProvePriceAfter(f.encodeUpdate(later), genesisTimeMs+25_001, noLimits)))
+}
+
+// newBranches returns two fixtures whose rounds differ from round 2 on.
+func newBranches(t *testing.T) (a, b *fixture) {
+	a = newFixture(t, 4, 8)
+	b = a.clone(t)
+	a.addPricedRound("100")
+	b.addPricedRound("200")
+	return a, b
+}
+
+func TestForkEvidenceStopsTheVerifier(t *testing.T) {
+	addRounds := func(f *fixture, numbers ...uint64) (round *chain.Round) {
+		for _, number := range numbers {
+			round = f.addRound(chaintest.Options{Round: number})
+		}
+		return round
+	}
+	for name, submit := range map[string]func(a, b *fixture) error{
+		"one round":       func(a, b *fixture) error { return a.submitFork(a.rounds[1], b.rounds[1], nil) },
+		"one height":      func(a, b *fixture) error { return a.submitFork(addRounds(a, 3), addRounds(b, 4), nil) },
+		"another parent":  func(a, b *fixture) error { return a.submitFork(a.rounds[1], addRounds(b, 3), nil) },
+		"a skipped round": func(a, b *fixture) error { return a.submitFork(addRounds(a, 6), addRounds(b, 3, 4, 7), nil) },
+		"a round after the handover": func(a, b *fixture) error {
+			return a.submitFork(a.addHandover(a.newSuccessor(10)), addRounds(b, 3, 4, 5, 6, 7, 8, 9, 10, 11), nil)
+		},
+		"another history": func(a, b *fixture) error {
+			later := addRounds(b, 3, 4, 5)
+			requireRevert(a.t, "NotFork", a.submitFork(a.rounds[1], later, nil))
+			requireRevert(a.t, "InvalidProof", a.submitFork(a.rounds[1], later, b.proveHistory(later, 0)))
+			return a.submitFork(a.rounds[1], later, b.proveHistory(later, 1))
+		},
+		"an update that contradicts the tip": func(a, b *fixture) error {
+			require.NoError(a.t, a.submitUpdate(a.rounds[1]))
+			return a.submitUpdate(b.rounds[1], "T4-USD")
+		},
+		"a history without the tip": func(a, b *fixture) error {
+			require.NoError(a.t, a.submitUpdate(a.rounds[1]))
+			return a.send(b.encodeHistory(addRounds(b, 3, 4), b.rounds[1]))
+		},
+		"a history that continues after the tip's handover": func(a, _ *fixture) error {
+			old := a.builder.Tip.Committee
+			handover := a.addHandover(a.newSuccessor(10))
+			require.NoError(a.t, a.submitUpdate(handover))
+			a.builder.Tip.Committee = old
+			return a.send(a.encodeHistory(addRounds(a, 20), handover))
+		},
+		"a handover below the tip": func(a, b *fixture) error {
+			require.NoError(a.t, a.submitUpdate(addRounds(a, 20)))
+			return a.submitHandover(b.addHandover(b.newSuccessor(10)))
+		},
+		"a handover of an earlier incarnation": func(a, b *fixture) error {
+			require.NoError(a.t, a.send(a.encodeHistory(a.addRestart(3), a.rounds[0])))
+			return a.submitHandover(b.addHandover(b.newSuccessor(10)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := newBranches(t)
+			require.NoError(t, submit(a, b))
+			a.requireStopped(contract.Forked)
+		})
+	}
+}
+
+func TestNoTwoHeadersOfOneChainStopTheVerifier(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	f.addRound(chaintest.Options{})
+	f.addRound(chaintest.Options{Round: 4})
+	f.addRestart(7)
+	handover := f.addHandover(f.newSuccessor(10))
+	require.NoError(t, f.send(f.encodeHistory(handover, f.rounds[0])))
+	require.NoError(t, f.submitHandover(handover))
+	f.addRound(chaintest.Options{})
+	f.addRestart(20)
+	f.addRound(chaintest.Options{})
+
+	for index, earlier := range f.rounds[1:] {
+		require.Error(t, f.send(must(contract.EncodeChallenge(f.getSignedHeader(earlier)))))
+		for _, later := range f.rounds[1+index:] {
+			requireRevert(t, "NotFork", f.submitFork(earlier, later, nil))
+			requireRevert(t, "NotFork", f.submitFork(earlier, later, f.proveHistory(later, earlier.Header.HistorySize())))
+			attempt := f.clone(t)
+			_ = attempt.send(f.encodeHistory(later, earlier)) // It succeeds only for the tip.
+			require.Equal(t, contract.Active, attempt.readState().Status)
+		}
+	}
+}
+
+func TestForgedHandoverCanBeChallengedForOneDay(t *testing.T) {
+	for name, addEvidence := range map[string]func(*fixture) *chain.Round{
+		"the real handover":             func(f *fixture) *chain.Round { return f.addHandover(f.newSuccessor(20)) },
+		"the committee has not retired": func(f *fixture) *chain.Round { return f.addRound(chaintest.Options{Round: 15}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, honest := newBranches(t)
+			forged := f.addHandover(f.newSuccessor(10))
+			require.NoError(t, f.submitHandover(forged))
+			deadline := f.Time + day
+			require.NoError(t, f.submitHandover(f.addHandover(f.newSuccessor(30))), "a further handover must not end the period")
+			evidence := addEvidence(honest)
+			challenge := must(contract.EncodeChallenge(f.getSignedHeader(evidence)))
+
+			f.Time = deadline + 1
+			requireRevert(t, "UnknownCommittee", f.send(challenge))
+			requireRevert(t, "UnknownCommittee", f.submitFork(forged, evidence, nil))
+			f.Time = deadline
+			other := f.clone(t)
+			require.NoError(t, other.submitFork(forged, evidence, nil))
+			other.requireStopped(contract.Forked)
+			require.NoError(t, f.send(challenge))
+			f.requireStopped(contract.Forked)
+		})
+	}
+}
+
+func TestRetiredKeysAreNoEvidenceAfterTheTrustPeriod(t *testing.T) {
+	f, retired := newBranches(t)
+	handover := f.addHandover(f.newSuccessor(10))
+	f.Time += 14*day - 100
+	require.NoError(t, f.submitHandover(handover))
+	require.NoError(t, f.submitUpdate(f.addRound(chaintest.Options{Round: 14*day - 90})))
+	f.Time += 200
+	requireRevert(t, "UnknownCommittee", f.send(must(contract.EncodeChallenge(f.getSignedHeader(retired.addRound(chaintest.Options{Round: 50}))))))
+}
+
+func TestEarlierEvidenceDoesNotStopANewVerifier(t *testing.T) {
+	f, other := newBranches(t)
+	handover := other.addHandover(other.newSuccessor(10))
+	f.deployVerifier(f.addRound(chaintest.Options{Round: 20}))
+	later := f.addPricedRound("101")
+	requireRevert(t, "OutdatedHeader", f.submitFork(f.rounds[1], other.rounds[1], nil))
+	requireRevert(t, "OutdatedHeader", f.submitFork(handover, later, nil))
+	requireRevert(t, "OutdatedHeader", f.submitHandover(handover))
+	requireRevert(t, "OutdatedHeader", f.submitUpdate(handover))
+	require.NoError(t, f.submitUpdate(later))
+	f.requirePrice("101")
+}

@@ -1,0 +1,159 @@
+package contract
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// PriceDecimals is the number of decimals of the values of a Price.
+const PriceDecimals = 36
+
+// Status says whether a verifier has stopped.
+type Status uint8
+
+// The values of the verifier's enum Status.
+const (
+	Active Status = iota
+	Forked
+	Truncated
+	Expired
+)
+
+func (s Status) String() string {
+	if s > Expired {
+		return fmt.Sprintf("Status(%d)", uint8(s))
+	}
+	return [...]string{"active", "forked", "truncated", "expired"}[s]
+}
+
+// State is the result of getState. Round, Incarnation and Time, in Unix seconds, are those of the newest accepted header.
+type State struct {
+	Status                   Status
+	Round, Incarnation, Time uint64
+	HashPrefix               [15]byte
+	CommitteeHash            chain.Hash
+	MissingKeyCount          int
+}
+
+// IsTip reports whether header is the newest one that the verifier has accepted.
+func (s *State) IsTip(header *chain.Header) bool {
+	hash := header.Hash()
+	return header.Round == s.Round && bytes.HasPrefix(hash[:], s.HashPrefix[:])
+}
+
+// Price is the verifier's struct of that name.
+type Price struct{ Estimate, LowerBound, UpperBound, Time, EvidenceAge *big.Int }
+
+// StoredPrice is the result of getUncheckedPrice.
+type StoredPrice struct {
+	Price       Price
+	DistanceBps *big.Int
+}
+
+// RoundData is the result of latestRoundData.
+type RoundData struct {
+	RoundID                                       *big.Int `abi:"roundId"`
+	Answer, StartedAt, UpdatedAt, AnsweredInRound *big.Int
+}
+
+// AdapterSettings are the immutable values of an adapter.
+type AdapterSettings struct {
+	Verifier common.Address
+	Pair     string
+	PairID   uint16
+	Decimals uint8
+	Limits   Limits
+}
+
+// Reader executes a call without a transaction, and returns its output or a *RevertError.
+type Reader func(ctx context.Context, address common.Address, calldata []byte) ([]byte, error)
+
+// Read calls method of the contract at address, and decodes its outputs into result.
+func (r Reader) Read(ctx context.Context, artifact *Artifact, address common.Address, result any, method string, arguments ...any) error {
+	output, err := r(ctx, address, artifact.EncodeCall(method, arguments...))
+	if err == nil && len(output) == 0 {
+		return fmt.Errorf("%s has no contract with the function %s", address, method)
+	}
+	if err == nil {
+		err = artifact.ABI.UnpackIntoInterface(result, method, output)
+	}
+	if err != nil {
+		return fmt.Errorf("%s of %s: %w", method, address, err)
+	}
+	return nil
+}
+
+// ReadState calls getState.
+func (r Reader) ReadState(ctx context.Context, verifier common.Address) (*State, error) {
+	var outputs struct {
+		CurrentTip struct {
+			Round, Incarnation, Time *big.Int
+			Status                   uint8
+			IsHandover               bool
+			HashPrefix               [15]byte
+		}
+		CommitteeHash   [32]byte
+		MissingKeyCount *big.Int
+	}
+	if err := r.Read(ctx, Verifier, verifier, &outputs, "getState"); err != nil {
+		return nil, err
+	}
+	tip := &outputs.CurrentTip
+	return &State{Status(tip.Status), tip.Round.Uint64(), tip.Incarnation.Uint64(), tip.Time.Uint64(), tip.HashPrefix,
+		outputs.CommitteeHash, int(outputs.MissingKeyCount.Int64())}, nil
+}
+
+// ReadHandoverHash returns the hash of the header with which the verifier has retired a committee, or zero.
+func (r Reader) ReadHandoverHash(ctx context.Context, verifier common.Address, committeeHash chain.Hash) (chain.Hash, error) {
+	var term struct {
+		Table                           common.Address
+		HandoverRound, EvidenceDeadline *big.Int
+		HandoverHash                    [32]byte
+	}
+	err := r.Read(ctx, Verifier, verifier, &term, "retiredTerms", committeeHash)
+	return term.HandoverHash, err
+}
+
+// ReadStoredPrice calls getUncheckedPrice.
+func (r Reader) ReadStoredPrice(ctx context.Context, verifier common.Address, pairID int) (price StoredPrice, err error) {
+	err = r.Read(ctx, Verifier, verifier, &price, "getUncheckedPrice", big.NewInt(int64(pairID)))
+	return price, err
+}
+
+// ReadRoundData calls latestRoundData.
+func (r Reader) ReadRoundData(ctx context.Context, adapter common.Address) (data RoundData, err error) {
+	err = r.Read(ctx, Adapter, adapter, &data, "latestRoundData")
+	return data, err
+}
+
+// ReadAdapterSettings returns what the deployer of adapter has chosen.
+func (r Reader) ReadAdapterSettings(ctx context.Context, adapter common.Address) (*AdapterSettings, error) {
+	s := new(AdapterSettings)
+	for _, getter := range []struct {
+		method string
+		result any
+	}{
+		{"VERIFIER", &s.Verifier}, {"description", &s.Pair}, {"PAIR_ID", &s.PairID}, {"decimals", &s.Decimals},
+		{"TOLERANCE_BPS", &s.Limits.ToleranceBps}, {"MAX_AGE", &s.Limits.MaxAge}, {"MAX_EVIDENCE_AGE", &s.Limits.MaxEvidenceAge},
+	} {
+		if err := r.Read(ctx, Adapter, adapter, getter.result, getter.method); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// ScalePrice returns a price as a value of Price, and 0 for chain.NoPrice.
+func ScalePrice(price chain.Price) *big.Int {
+	if price == chain.NoPrice {
+		return new(big.Int)
+	}
+	value, _ := new(big.Rat).SetString(fmt.Sprintf("%se%d", price, PriceDecimals)) // A price's text is a decimal.
+	return value.Num()
+}
