@@ -48,6 +48,29 @@ func (c *Committee) hashBody() Hash {
 	return c.encode(newMessage(c.ProtocolVersion, "committee")).hash()
 }
 
+// AppendSummary appends the inputs of the outer hash of a committee of version 2.
+func (c *Committee) AppendSummary(data []byte) []byte {
+	keyRoot, pairRoot, bodyHash := getRoot(c.buildKeyTree()), getRoot(c.buildPairTree()), c.hashBody()
+	return encoder(data).uint16(len(c.Members)).uint64(c.totalWeight).fixed(c.BLSKeySum[:]).fixed(keyRoot[:]).
+		uint16(c.pairIDCount()).fixed(pairRoot[:]).fixed(bodyHash[:])
+}
+
+func (c *Committee) buildKeyTree() [][]Hash {
+	k, leaves := newKeccak(), make([]Hash, len(c.Members))
+	for index := range c.Members {
+		leaves[index] = k.hash(encoder(nil).uint64(c.Members[index].Weight).fixed(c.Members[index].BLSPublicKey[:]))
+	}
+	return buildLevels(leaves, k.hashNode)
+}
+
+func (c *Committee) buildPairTree() [][]Hash {
+	k, leaves := newKeccak(), make([]Hash, c.pairIDCount())
+	for id, pair := range c.listPairsByID() {
+		leaves[id] = k.hash([]byte(pair))
+	}
+	return buildLevels(leaves, k.hashNode)
+}
+
 func (c *CommitteeDocument) encode(e encoder) encoder {
 	e = e.uint16(int(c.ProtocolVersion)).fixed(c.PreviousHash[:]).uint64(c.ExpiryRound).uint16(len(c.Members))
 	for _, m := range c.Members {

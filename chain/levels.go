@@ -1,10 +1,6 @@
 package chain
 
-import (
-	"iter"
-	"math/bits"
-	"slices"
-)
+import "math/bits"
 
 // MaxSubtreeRoots is the most hashes that ResultTree.ListSubtreeRoots returns.
 const MaxSubtreeRoots = 2 * maxSubtreeCount
@@ -38,31 +34,6 @@ func appendSiblings(path []Hash, levels [][]Hash, position int) []Hash {
 		position /= 2
 	}
 	return path
-}
-
-// findMissingSiblings yields the level and position of each node of a multiproof for the leaves at the increasing positions.
-func findMissingSiblings(levels [][]Hash, positions []int) iter.Seq2[int, int] {
-	return func(yield func(int, int) bool) {
-		known := slices.Clone(positions)
-		for level, nodes := range levels {
-			for _, position := range known {
-				if _, isKnown := slices.BinarySearch(known, position^1); !isKnown && position^1 < len(nodes) && !yield(level, position^1) {
-					return
-				}
-			}
-			for index := range known {
-				known[index] /= 2
-			}
-			known = slices.Compact(known)
-		}
-	}
-}
-
-func listMissingSiblings(levels [][]Hash, positions []int) (siblings []Hash) {
-	for level, position := range findMissingSiblings(levels, positions) {
-		siblings = append(siblings, levels[level][position])
-	}
-	return siblings
 }
 
 // getSubtreeLevel returns the lowest level of a tree of leafCount leaves that has at most maxSubtreeCount nodes.

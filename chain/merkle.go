@@ -99,28 +99,17 @@ func (t *ResultTree) Multiproof(pairIDs []int) []Hash {
 	for _, position := range positions {
 		proof = append(proof, t.groups[position][:]...)
 	}
-	for level, position := range findMissingSiblings(t.prices, positions) {
-		proof = append(proof, t.prices[level][position], t.details[level][position])
+	for level, prices := range t.prices {
+		for _, position := range positions {
+			if _, isKnown := slices.BinarySearch(positions, position^1); !isKnown && position^1 < len(prices) {
+				proof = append(proof, prices[position^1], t.details[level][position^1])
+			}
+		}
+		for index := range positions {
+			positions[index] /= 2
+		}
+		positions = slices.Compact(positions)
 	}
-	return proof
-}
-
-// PriceProof proves price words without their details, which a contract does not store.
-type PriceProof struct {
-	GroupCount int
-	DetailRoot Hash
-	// Groups increase, and have one of Words each.
-	Groups          []int
-	Words, Siblings []Hash
-}
-
-// ProvePrices is Multiproof for the price tree alone.
-func (t *ResultTree) ProvePrices(pairIDs []int) PriceProof {
-	proof := PriceProof{GroupCount: len(t.groups), DetailRoot: getRoot(t.details), Groups: listGroups(pairIDs)}
-	for _, position := range proof.Groups {
-		proof.Words = append(proof.Words, t.groups[position][0])
-	}
-	proof.Siblings = listMissingSiblings(t.prices, proof.Groups)
 	return proof
 }
 

@@ -19,14 +19,23 @@ library Bls {
         }
     }
 
+    /// @notice Sets `sum` to the key at the memory address `key`, which must be on the curve.
+    function setKey(uint256 sum, uint256 key) internal pure {
+        assembly ("memory-safe") {
+            mcopy(add(sum, 16), key, 48)
+            mcopy(add(sum, 80), add(key, 48), 48)
+            mcopy(add(sum, 144), add(key, 96), 48)
+            mcopy(add(sum, 208), add(key, 144), 48)
+        }
+    }
+
     /// @notice Adds the key at the memory address `key` to `sum`. Reverts unless that key is on the curve.
     function addKey(uint256 sum, uint256 key) internal view {
+        unchecked {
+            setKey(sum + 256, key);
+        }
         bool isValid;
         assembly ("memory-safe") {
-            mcopy(add(sum, 272), key, 48)
-            mcopy(add(sum, 336), add(key, 48), 48)
-            mcopy(add(sum, 400), add(key, 96), 48)
-            mcopy(add(sum, 464), add(key, 144), 48)
             isValid := staticcall(gas(), 0x0d, sum, 512, sum, 256)
             isValid := and(isValid, eq(returndatasize(), 256))
         }

@@ -86,7 +86,7 @@ library Committees {
             uint256[] memory indexes = listNonSigners(signers, memberCount);
             bytes calldata keys = signers[(memberCount + 7) / 8:];
             sum = Bls.newSum();
-            Bls.addKey(sum, getAddress(readCode(table, KEY_SUM_OFFSET, 192)));
+            Bls.setKey(sum, getAddress(readCode(table, KEY_SUM_OFFSET, 192)));
 
             uint256 absentWeight;
             if (keys.length != 0) (, absentWeight) = verifyKeys(table, indexes, keys, sum);
@@ -108,9 +108,9 @@ library Committees {
 
     /// @notice Reverts unless `path` proves that the committee gives `pair` the ID `pairId`.
     function verifyPair(address table, string calldata pair, uint256 pairId, bytes calldata path) internal view {
-        uint256[] memory nodes = new uint256[](2);
-        (nodes[0], nodes[1]) = (pairId, uint256(keccak256(bytes(pair))));
-        bytes32 root = Merkle.computeRoot(nodes, readField(table, ID_COUNT_OFFSET, 2), path);
+        if (pairId > type(uint16).max) revert Merkle.InvalidProof();
+        bytes memory entry = abi.encodePacked(uint16(pairId), keccak256(bytes(pair)));
+        bytes32 root = Merkle.computeRoot(entry, readField(table, ID_COUNT_OFFSET, 2), path);
         if (root != bytes32(readField(table, PAIR_ROOT_OFFSET, 32))) revert Merkle.InvalidProof();
     }
 
@@ -125,13 +125,20 @@ library Committees {
         assembly ("memory-safe") {
             indexes := mload(0x40)
             let last := indexes
-            for { let base := 0 } lt(base, memberCount) { base := add(base, 8) } {
-                for { let bits := byte(0, not(calldataload(add(signers.offset, shr(3, base))))) } bits { bits := and(bits, sub(bits, 1)) } {
-                    // 2^i mod 11 is distinct for i from 0 to 7, so the constant maps the lowest set bit to i.
-                    let index := add(base, byte(mod(and(bits, sub(0, bits)), 11), hex"0000010002040007030605"))
-                    if iszero(lt(index, memberCount)) { break }
-                    last := add(last, 32)
-                    mstore(last, index)
+            for { let wordBase := 0 } lt(wordBase, memberCount) { wordBase := add(wordBase, 256) } {
+                let word := not(calldataload(add(signers.offset, shr(3, wordBase))))
+                // The bytes after the bitmap are cleared, so that the loop ends at the last non-signer.
+                word := and(word, not(shr(and(add(sub(memberCount, wordBase), 7), not(7)), not(0))))
+                for { let base := wordBase } word { base := add(base, 8) } {
+                    for {} iszero(shr(232, word)) { base := add(base, 24) } { word := shl(24, word) }
+                    for { let bits := byte(0, word) } bits { bits := and(bits, sub(bits, 1)) } {
+                        // 2^i mod 11 is distinct for i from 0 to 7, so the constant maps the lowest set bit to i.
+                        let index := add(base, byte(mod(and(bits, sub(0, bits)), 11), hex"0000010002040007030605"))
+                        if iszero(lt(index, memberCount)) { break }
+                        last := add(last, 32)
+                        mstore(last, index)
+                    }
+                    word := shl(8, word)
                 }
             }
             mstore(indexes, shr(5, sub(last, indexes)))
@@ -169,21 +176,22 @@ library Committees {
         unchecked {
             records = new bytes(RECORD_SIZE * indexes.length);
             if (keys.length < records.length) revert Merkle.InvalidProof();
-            uint256[] memory nodes = new uint256[](2 * indexes.length);
+            bytes memory entries = new bytes(Merkle.ENTRY_SIZE * indexes.length);
             for (uint256 offset = 0; offset < indexes.length; ++offset) {
                 uint256 record = getAddress(records) + RECORD_SIZE * offset;
-                uint256 leaf;
+                uint256 entry = getAddress(entries) + Merkle.ENTRY_SIZE * offset;
+                uint256 index = indexes[offset];
                 assembly ("memory-safe") {
                     calldatacopy(record, keys.offset, RECORD_SIZE)
-                    leaf := keccak256(record, 104)
+                    mstore(entry, shl(240, index))
+                    mstore(add(entry, 2), keccak256(record, 104))
                 }
-                (nodes[2 * offset], nodes[2 * offset + 1]) = (indexes[offset], leaf);
                 weight += keys.readUint(0, 8);
                 Bls.decompressKey(record + 8, false);
                 Bls.addKey(sum, record + 8);
                 keys = keys[RECORD_SIZE:];
             }
-            bytes32 root = Merkle.computeRoot(nodes, readField(table, MEMBER_COUNT_OFFSET, 2), keys);
+            bytes32 root = Merkle.computeRoot(entries, readField(table, MEMBER_COUNT_OFFSET, 2), keys);
             if (root != bytes32(readField(table, KEY_ROOT_OFFSET, 32))) revert Merkle.InvalidProof();
         }
     }

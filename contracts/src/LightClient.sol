@@ -217,13 +217,18 @@ abstract contract LightClient {
 
     /// @notice Returns the time from which the age of a header counts, in Unix seconds. Reverts for a round of the future.
     function computeTime(Header memory header) internal view returns (uint256) {
-        uint256 sampleTimeMs = computeSampleTimeMs(header.round);
-        if (sampleTimeMs > block.timestamp * 1000 + PERIOD_MS + MAX_CLOCK_SKEW_MS + MAX_BLOCK_LAG_MS) revert FutureRound(header.round);
-        return min(header.timestampMs, sampleTimeMs) / 1000;
+        unchecked {
+            uint256 sampleTimeMs = computeSampleTimeMs(header.round);
+            if (sampleTimeMs > block.timestamp * 1000 + PERIOD_MS + MAX_CLOCK_SKEW_MS + MAX_BLOCK_LAG_MS) revert FutureRound(header.round);
+            return min(header.timestampMs, sampleTimeMs) / 1000;
+        }
     }
 
+    /// @dev Each operand has at most 64 bits.
     function computeSampleTimeMs(uint256 round) internal view returns (uint256) {
-        return GENESIS_TIME_MS + round * PERIOD_MS;
+        unchecked {
+            return GENESIS_TIME_MS + round * PERIOD_MS;
+        }
     }
 
     function checkActive() internal view {

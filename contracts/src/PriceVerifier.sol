@@ -17,13 +17,12 @@ contract PriceVerifier is IPriceVerifier, LightClient {
     /// The same transient slot holds the complement of the value that this transaction has replaced, or 0.
     uint256 private constant FIRST_GROUP_SLOT = 1 << 128;
     uint256 private constant TIME_MASK = 0xffffffff;
+    uint256 private constant ENTRY_SIZE = 34;
 
     /// @notice The greatest age of a round that updatePrices stores, in seconds. It bounds the caller's choice among rounds.
     uint256 public immutable MAX_UPDATE_AGE;
 
-    bool private transient hasUpdated;
-
-    event PricesUpdated(uint256 indexed round, bytes32 headerHash);
+    event PricesUpdated(uint256 round);
 
     /// @notice The round is `age` seconds old, which exceeds MAX_UPDATE_AGE.
     error StaleUpdate(uint256 age, uint256 maxUpdateAge);
@@ -52,10 +51,11 @@ contract PriceVerifier is IPriceVerifier, LightClient {
         returns (Price memory)
     {
         checkActive();
-        (Header memory header, bytes calldata certificate, bytes calldata proof) = decodeUpdate(update);
+        (bytes calldata certificate, bytes calldata proof) = splitUpdate(update);
+        Header memory header = Headers.decode(update[:Headers.SUMMARY_SIZE]);
         if (timeMs <= header.previousTimestampMs || timeMs > header.timestampMs) revert NotFirstRound(timeMs);
         if (tip.incarnation != 0 && timeMs <= computeSampleTimeMs(tip.incarnation) + MAX_CLOCK_SKEW_MS) revert UnknownRound(timeMs);
-        uint256[] memory entries = Results.decodeEntries(proof);
+        bytes calldata entries = Results.getEntries(proof);
         uint256 word = findWord(entries, pairId);
         Results.verifyEntries(entries, proof, header.resultsRoot);
         uint256 time = computeTime(header);
@@ -77,30 +77,34 @@ contract PriceVerifier is IPriceVerifier, LightClient {
     /// @return distanceBps The greater distance of a bound from the estimate. A missing one, like an unknown age, is 2^256 - 1.
     function getUncheckedPrice(uint256 pairId) external view returns (Price memory price, uint256 distanceBps) {
         checkActive();
-        (uint256 stored,) = loadGroup(pairId / Results.GROUP_SIZE);
+        uint256 stored = loadGroup(pairId / Results.GROUP_SIZE);
         return Results.decodePrice(stored, pairId, stored & TIME_MASK);
     }
 
     /// @inheritdoc IPriceVerifier
     function updatePrices(bytes calldata update) public {
         checkActive();
-        (Header memory header, bytes calldata certificate, bytes calldata proof) = decodeUpdate(update);
+        (bytes calldata certificate, bytes calldata proof) = splitUpdate(update);
+        Header memory header = Headers.decode(update[:Headers.SUMMARY_SIZE]);
         uint256 time = computeTime(header);
-        uint256[] memory entries = Results.decodeEntries(proof);
+        bytes calldata entries = Results.getEntries(proof);
         if (!hasOlderGroup(entries, time)) return;
         if (block.timestamp > time + MAX_UPDATE_AGE) revert StaleUpdate(block.timestamp - time, MAX_UPDATE_AGE);
-        if (!acceptHeader(header, time, certificate)) return;
-
-        // verifyEntries overwrites the entries. If it reverts, that also undoes the stores.
-        storeGroups(entries, time);
         Results.verifyEntries(entries, proof, header.resultsRoot);
-        emit PricesUpdated(header.round, header.hash);
+        if (!acceptHeader(header, time, certificate)) return;
+        storeGroups(entries, time);
+        emit PricesUpdated(header.round);
     }
 
     /// @inheritdoc IPriceVerifier
     function getPrice(uint256 pairId, Limits calldata limits) public view returns (Price memory price) {
         checkActive();
-        (uint256 stored, uint256 replacedComplement) = loadGroup(pairId / Results.GROUP_SIZE);
+        uint256 group = pairId / Results.GROUP_SIZE;
+        uint256 stored = loadGroup(group);
+        uint256 replacedComplement;
+        assembly ("memory-safe") {
+            replacedComplement := tload(add(FIRST_GROUP_SLOT, group))
+        }
         bytes memory violation;
         if (replacedComplement != 0) {
             (price, violation) = checkGroup(~replacedComplement, pairId, limits);
@@ -111,27 +115,35 @@ contract PriceVerifier is IPriceVerifier, LightClient {
     }
 
     /// @notice Stores each entry whose group has an older time, unless this transaction has already replaced that group.
-    function storeGroups(uint256[] memory entries, uint256 time) private {
-        bool isFirstUpdate = !hasUpdated;
-        hasUpdated = true;
+    function storeGroups(bytes calldata entries, uint256 time) private {
+        // solhint-disable-next-line avoid-tx-origin
+        if (msg.sender == tx.origin && msg.sender.code.length == 0) {
+            // This call is the whole transaction, so no read can follow it. That saves 220 gas per group.
+            assembly ("memory-safe") {
+                let end := add(entries.offset, entries.length)
+                for { let entry := entries.offset } lt(entry, end) { entry := add(entry, ENTRY_SIZE) } {
+                    let slot := add(FIRST_GROUP_SLOT, shr(240, calldataload(entry)))
+                    if lt(and(sload(slot), TIME_MASK), time) { sstore(slot, or(shl(32, shr(32, calldataload(add(entry, 2)))), time)) }
+                }
+            }
+            return;
+        }
         assembly ("memory-safe") {
-            let end := add(entries, shl(5, mload(entries)))
-            for { let cursor := add(entries, 32) } lt(cursor, end) { cursor := add(cursor, 64) } {
-                let slot := add(FIRST_GROUP_SLOT, mload(cursor))
-                if iszero(isFirstUpdate) { if tload(slot) { continue } }
+            let end := add(entries.offset, entries.length)
+            for { let entry := entries.offset } lt(entry, end) { entry := add(entry, ENTRY_SIZE) } {
+                let slot := add(FIRST_GROUP_SLOT, shr(240, calldataload(entry)))
                 let stored := sload(slot)
-                if gt(time, and(stored, TIME_MASK)) {
+                if and(lt(and(stored, TIME_MASK), time), iszero(tload(slot))) {
                     tstore(slot, not(stored))
-                    sstore(slot, or(and(mload(add(cursor, 32)), not(TIME_MASK)), and(time, TIME_MASK)))
+                    sstore(slot, or(shl(32, shr(32, calldataload(add(entry, 2)))), time))
                 }
             }
         }
     }
 
-    function hasOlderGroup(uint256[] memory entries, uint256 time) private view returns (bool) {
-        for (uint256 index = 0; index < entries.length; index += 2) {
-            (uint256 stored,) = loadGroup(entries[index]);
-            if (stored & TIME_MASK < time) return true;
+    function hasOlderGroup(bytes calldata entries, uint256 time) private view returns (bool) {
+        for (uint256 offset = 0; offset < entries.length; offset += ENTRY_SIZE) {
+            if (loadGroup(entries.readUint(offset, 2)) & TIME_MASK < time) return true;
         }
         return false;
     }
@@ -146,28 +158,25 @@ contract PriceVerifier is IPriceVerifier, LightClient {
         violation = Results.findViolation(price, distanceBps, block.timestamp > price.time ? block.timestamp - price.time : 0, limits);
     }
 
-    function loadGroup(uint256 group) private view returns (uint256 stored, uint256 replacedComplement) {
+    function loadGroup(uint256 group) private view returns (uint256 stored) {
         if (group > type(uint16).max) revert NoPrice();
         assembly ("memory-safe") {
             stored := sload(add(FIRST_GROUP_SLOT, group))
-            replacedComplement := tload(add(FIRST_GROUP_SLOT, group))
         }
     }
 
-    function decodeUpdate(bytes calldata update)
-        private
-        pure
-        returns (Header memory header, bytes calldata certificate, bytes calldata proof)
-    {
-        uint256 start = Headers.SUMMARY_SIZE + 4;
-        uint256 end = start + update.readUint(Headers.SUMMARY_SIZE, 4);
-        if (update.length < end) revert Headers.InvalidHeader();
-        return (Headers.decode(update[:Headers.SUMMARY_SIZE]), update[start:end], update[end:]);
+    function splitUpdate(bytes calldata update) private pure returns (bytes calldata certificate, bytes calldata proof) {
+        unchecked {
+            uint256 start = Headers.SUMMARY_SIZE + 4;
+            uint256 end = start + update.readUint(Headers.SUMMARY_SIZE, 4);
+            if (update.length < end) revert Headers.InvalidHeader();
+            return (update[start:end], update[end:]);
+        }
     }
 
-    function findWord(uint256[] memory entries, uint256 pairId) private pure returns (uint256) {
-        for (uint256 index = 0; index < entries.length; index += 2) {
-            if (entries[index] == pairId / Results.GROUP_SIZE) return entries[index + 1];
+    function findWord(bytes calldata entries, uint256 pairId) private pure returns (uint256) {
+        for (uint256 offset = 0; offset < entries.length; offset += ENTRY_SIZE) {
+            if (entries.readUint(offset, 2) == pairId / Results.GROUP_SIZE) return entries.readUint(offset + 2, 32);
         }
         revert PairNotInUpdate(pairId);
     }

@@ -7,12 +7,12 @@ import {Merkle} from "./Merkle.sol";
 
 /// @notice Proves and decodes the price words of a round. A word holds the quotes of the pair IDs 4g to 4g + 3 of group g.
 /// @dev proof = u16(group count of the round) u16(n) detail_root[32] (u16(g) price_word[32]){n} siblings
+/// The siblings are as in Merkle.computeRoot, or the price words of all other groups.
 library Results {
     using Calldata for bytes;
 
     uint256 internal constant GROUP_SIZE = 4;
-    uint256 private constant GROUPS_OFFSET = 36;
-    uint256 private constant ENTRY_SIZE = 34;
+    uint256 private constant ENTRIES_OFFSET = 36;
     uint256 private constant BPS_PER_UNIT = 10_000;
     uint256 private constant MIN_MANTISSA = 10_000_000;
     uint256 private constant CODES_PER_DECADE = 90_000_000;
@@ -22,39 +22,26 @@ library Results {
     /// @dev The value of the code 255, which is above every limit.
     uint256 private constant MISSING = type(uint256).max;
 
-    /// @notice Returns the unverified group and price word of each entry of `proof`, alternately and by increasing group.
-    function decodeEntries(bytes calldata proof) internal pure returns (uint256[] memory entries) {
-        bool isValid = proof.length >= GROUPS_OFFSET;
-        assembly ("memory-safe") {
-            let count := shr(240, calldataload(add(proof.offset, 2)))
-            let end := add(GROUPS_OFFSET, mul(count, ENTRY_SIZE))
-            isValid := and(isValid, and(gt(count, 0), iszero(gt(end, proof.length))))
-            if isValid {
-                entries := mload(0x40)
-                mstore(entries, shl(1, count))
-                let output := add(entries, 32)
-                let minGroup := 0
-                end := add(end, proof.offset)
-                for { let cursor := add(proof.offset, GROUPS_OFFSET) } lt(cursor, end) { cursor := add(cursor, ENTRY_SIZE) } {
-                    let group := shr(240, calldataload(cursor))
-                    if lt(group, minGroup) { isValid := 0 }
-                    minGroup := add(group, 1)
-                    mstore(output, group)
-                    mstore(add(output, 32), calldataload(add(cursor, 2)))
-                    output := add(output, 64)
-                }
-                mstore(0x40, output)
-            }
+    /// @notice Returns the unverified entries of `proof`: one or more times u16(g) price_word[32].
+    function getEntries(bytes calldata proof) internal pure returns (bytes calldata) {
+        unchecked {
+            uint256 end = ENTRIES_OFFSET + Merkle.ENTRY_SIZE * proof.readUint(2, 2);
+            if (end == ENTRIES_OFFSET || proof.length < end) revert Merkle.InvalidProof();
+            return proof[ENTRIES_OFFSET:end];
         }
-        if (!isValid) revert Merkle.InvalidProof();
     }
 
-    /// @notice Reverts unless `entries`, the output of decodeEntries for `proof`, are under `resultsRoot`. Overwrites `entries`.
+    /// @notice Reverts unless `entries`, those of `proof`, are under `resultsRoot`.
     /// @dev The root binds the number of groups, which fixes the depth of each leaf. So no inner node can pass as a price word.
-    function verifyEntries(uint256[] memory entries, bytes calldata proof, bytes32 resultsRoot) internal pure {
-        uint256 groupCount = proof.readUint(0, 2);
-        bytes32 priceRoot = Merkle.computeRoot(entries, groupCount, proof[GROUPS_OFFSET + ENTRY_SIZE * (entries.length / 2):]);
-        if (keccak256(abi.encode(groupCount, priceRoot, proof.readWord(4))) != resultsRoot) revert Merkle.InvalidProof();
+    function verifyEntries(bytes calldata entries, bytes calldata proof, bytes32 resultsRoot) internal pure {
+        unchecked {
+            uint256 groupCount = proof.readUint(0, 2);
+            bytes calldata siblings = proof[ENTRIES_OFFSET + entries.length:];
+            bytes32 priceRoot = 32 * proof.readUint(2, 2) + siblings.length == 32 * groupCount
+                ? Merkle.computeCompleteRoot(entries, siblings)
+                : Merkle.computeRoot(entries, groupCount, siblings);
+            if (keccak256(abi.encode(groupCount, priceRoot, proof.readWord(4))) != resultsRoot) revert Merkle.InvalidProof();
+        }
     }
 
     /// @notice Returns the result of `pairId` in `word`, the price word of its group. A missing bound is 0.

@@ -2,7 +2,7 @@ package contract_test
 
 import (
 	"bytes"
-	"math/big"
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -38,7 +38,9 @@ func newValidCalls(t *testing.T) (calls []validCall) {
 	addCall(f, "provePriceAfter", encodeProvePriceAfter(update, update.TimestampMs, noLimits), donor)
 	addCall(f, "storeKeys", must(contract.EncodeStoreKeys(committee, len(committee.Members))), donor)
 	f.storeKeys()
-	addCall(f, "update with stored keys", must(evm.NewUpdate(round, committee, pairs, evm.Options{})).Calldata, donor)
+	addCall(f, "update of most groups", must(evm.NewUpdate(round, committee, pairs, evm.Options{})).Calldata, donor)
+
+	addCall(f, "update of two groups", must(evm.NewUpdate(round, committee, pairs[2:], evm.Options{})).Calldata, donor)
 
 	restarted := f.clone(t)
 	latest := restarted.addRestart(9)
@@ -135,25 +137,77 @@ func alterBytes(t *rapid.T, valid, donor []byte) []byte {
 	return slices.Concat(valid[:start], replacement, valid[end:])
 }
 
-// The price words enter their tree unhashed, so only the number of groups keeps an inner node from being one.
+// encodeForgedProof returns the call of provePrice for round, with the given proof of price words.
+func (f *fixture) encodeForgedProof(round *chain.Round, proof chain.PriceProof) []byte {
+	certificate := must(evm.EncodeCertificate(&round.Header, &round.Certificate, f.getCommittee(round), withKeys))
+	update := append(binary.BigEndian.AppendUint32(round.Header.AppendSummary(nil), uint32(len(certificate))), certificate...)
+	update = append(append(update, 0, byte(proof.GroupCount), 0, byte(len(proof.Groups))), proof.DetailRoot[:]...)
+	for index, group := range proof.Groups {
+		update = append(append(update, 0, byte(group)), proof.Words[index][:]...)
+	}
+	for _, sibling := range proof.Siblings {
+		update = append(update, sibling[:]...)
+	}
+	return contract.Verifier.EncodeCall("updatePrices", update)
+}
+
+// A forger knows every node of the tree. The price words enter it unhashed, so an inner node looks like one.
+func TestNoArrangementOfRealNodesProvesAWrongWord(t *testing.T) {
+	for groupCount := 1; groupCount <= 7; groupCount++ {
+		f := newFixture(t, 4, 4*groupCount)
+		round := f.addRound(chaintest.Options{})
+		tree := chain.NewResultTree(chain.FormatVersion, f.builder.Tip.Committee, round.Results)
+		var nodes []chain.Hash
+		for group := range groupCount {
+			nodes = append(nodes, tree.ProvePrices([]int{4 * group}).Words[0])
+		}
+		for group := range groupCount {
+			nodes = append(nodes, tree.ProvePrices([]int{4 * group}).Siblings...)
+		}
+
+		rapid.Check(t, func(t *rapid.T) {
+			proof := tree.ProvePrices(rapid.SliceOfN(rapid.IntRange(0, 4*groupCount-1), 1, 6).Draw(t, "pair IDs"))
+			require.NoError(t, f.clone(t).send(f.encodeForgedProof(round, proof)))
+			for range 4 {
+				forgeProof(t, &proof, nodes)
+				if f.clone(t).send(f.encodeForgedProof(round, proof)) != nil {
+					continue
+				}
+				for index, group := range proof.Groups {
+					require.Less(t, group, groupCount)
+					require.Equal(t, nodes[group], proof.Words[index])
+				}
+			}
+		})
+	}
+}
+
+func forgeProof(t *rapid.T, proof *chain.PriceProof, nodes []chain.Hash) {
+	index, node := rapid.IntRange(0, len(proof.Groups)-1).Draw(t, "entry"), rapid.SampledFrom(nodes).Draw(t, "node")
+	group, siblingIndex := rapid.IntRange(0, 8).Draw(t, "group"), rapid.IntRange(0, len(proof.Siblings)).Draw(t, "sibling")
+	switch rapid.SampledFrom([]string{"count", "position", "word", "add entry", "add sibling", "drop siblings"}).Draw(t, "change") {
+	case "count":
+		proof.GroupCount = group
+	case "position":
+		proof.Groups[index] = group
+	case "word":
+		proof.Words[index] = node
+	case "add entry":
+		proof.Groups, proof.Words = slices.Insert(proof.Groups, index, group), slices.Insert(proof.Words, index, node)
+	case "add sibling":
+		proof.Siblings = slices.Insert(proof.Siblings, siblingIndex, node)
+	case "drop siblings":
+		proof.Siblings = proof.Siblings[siblingIndex:]
+	}
+}
+
 func TestInnerNodeIsNoPriceWord(t *testing.T) {
 	f := newFixture(t, 4, 16)
 	round := f.addRound(chaintest.Options{})
 	tree := chain.NewResultTree(chain.FormatVersion, f.builder.Tip.Committee, round.Results)
-	left, right := tree.ProvePrices([]int{8, 12}), tree.ProvePrices([]int{0, 4})
-	update := []byte(f.encodeUpdate(round).Data)
-	prefix := update[:len(update)-(4+32+34+2*32)]
-	for _, groupCount := range []byte{2, 4} {
-		forged := slices.Concat(prefix, []byte{0, groupCount, 0, 1}, left.DetailRoot[:], []byte{0, 0}, left.Siblings[0][:], right.Siblings[0][:])
-		requireRevert(t, "InvalidProof", f.send(contract.Verifier.EncodeCall("provePrice", forged, new(big.Int), noLimits)))
-	}
-}
-
-func TestRepeatedOrUnorderedGroupsAreRefused(t *testing.T) {
-	f := newFixture(t, 4, 8)
-	update := []byte(f.encodeUpdate(f.addRound(chaintest.Options{}), "BTC-USD", "T4-USD").Data)
-	prefix, first, second := update[:len(update)-68], update[len(update)-68:len(update)-34], update[len(update)-34:]
-	for _, entries := range [][]byte{slices.Concat(second, first), slices.Concat(first, first, second[2:], second[2:])} {
-		requireRevert(t, "InvalidProof", f.send(contract.Verifier.EncodeCall("updatePrices", slices.Concat(prefix, entries))))
+	proof := tree.ProvePrices([]int{0, 4})
+	proof.Groups, proof.Words = []int{0}, tree.ProvePrices([]int{8, 12}).Siblings
+	for _, proof.GroupCount = range []int{2, 4} {
+		requireRevert(t, "InvalidProof", f.send(f.encodeForgedProof(round, proof)))
 	}
 }

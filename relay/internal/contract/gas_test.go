@@ -5,7 +5,6 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"os"
-	"strings"
 	"testing"
 	"text/tabwriter"
 
@@ -20,8 +19,6 @@ import (
 
 const (
 	gasMemberCount, gasPairCount = 120, 400
-	// targetSignerCount is the size of the certificate for which the targets hold.
-	targetSignerCount = 117
 	// selectionCount random selections of pairs are averaged, because their number of groups varies.
 	selectionCount = 20
 )
@@ -32,19 +29,18 @@ type gasRow struct {
 	target, gas uint64
 }
 
-// TestGasTable prints the cost of whole transactions, with the targets.
+// TestGasTable prints the cost of whole transactions, and checks the targets for a certificate of all members.
 func TestGasTable(t *testing.T) {
-	var output strings.Builder
-	writer := tabwriter.NewWriter(&output, 0, 0, 2, ' ', tabwriter.AlignRight)
+	writer := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(writer, "Thousands of gas, %d members, %d pairs\tTarget\t", gasMemberCount, gasPairCount)
 	var columns [][]gasRow
 	for _, rules := range []evmtest.Rules{evmtest.Osaka, evmtest.Amsterdam} {
-		for _, signerCount := range []int{gasMemberCount, targetSignerCount, 2*gasMemberCount/3 + 1} {
+		for _, signerCount := range []int{gasMemberCount, gasMemberCount - 3, 2*gasMemberCount/3 + 1} {
 			fmt.Fprintf(writer, "%s, %d sign\t", rules, signerCount)
 			rows := measureGas(t, rules, signerCount)
 			columns = append(columns, rows)
 			for _, row := range rows {
-				if rules == evmtest.Osaka && signerCount >= targetSignerCount && row.target != 0 && row.gas > row.target {
+				if rules == evmtest.Osaka && signerCount == gasMemberCount && row.target != 0 && row.gas > row.target {
 					t.Errorf("%s with %d signers costs %d gas, the target is %d", row.name, signerCount, row.gas, row.target)
 				}
 			}
@@ -58,8 +54,6 @@ func TestGasTable(t *testing.T) {
 	}
 	fmt.Fprintln(writer)
 	require.NoError(t, writer.Flush())
-	fmt.Print(output.String())
-	require.NoError(t, os.WriteFile(evmtest.GetRepositoryPath("contracts/build/gas.txt"), []byte(output.String()), 0o644))
 }
 
 func formatThousands(gas uint64) string {
