@@ -74,12 +74,18 @@ func (n *diskNode) Committee(hash chain.Hash) (*chain.Committee, error) {
 
 func (n *diskNode) Transcript(uint64) (*chain.Transcript, error) { return nil, errNotStored }
 
+// newStoppedNetwork returns a network without nodes, a second before round 1 is due.
+func newStoppedNetwork(t *testing.T, genesis *chain.Genesis) *diskNetwork {
+	genesis.PeriodMs = period.Milliseconds()
+	return &diskNetwork{
+		t: t, genesis: genesis, random: rand.NewChaCha8([32]byte{}), links: map[link]bool{}, certified: map[uint64][]chain.Hash{},
+		now: replica.Instant{Monotonic: time.Second, Wall: time.UnixMilli(genesis.SampleTimeMs(1)).Add(-time.Second)},
+	}
+}
+
 // newDiskNetwork returns running members that have stored round 1.
 func newDiskNetwork(t *testing.T, memberCount int) *diskNetwork {
-	n := &diskNetwork{t: t, random: rand.NewChaCha8([32]byte{}), links: map[link]bool{}, certified: map[uint64][]chain.Hash{}}
-	n.genesis = chaintest.NewBuilder(memberCount, 1, 1000).Tip.Genesis
-	n.genesis.PeriodMs = 30_000
-	n.now = replica.Instant{Monotonic: time.Second, Wall: time.UnixMilli(n.genesis.SampleTimeMs(1)).Add(-time.Second)}
+	n := newStoppedNetwork(t, chaintest.NewBuilder(memberCount, 1, 1000).Tip.Genesis)
 	for id := range memberCount {
 		n.nodes = append(n.nodes, new(diskNode))
 		n.startNodes(id)
