@@ -5,13 +5,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // handOver has the approvers replace previous by the members, and waits until all of those are counted.
@@ -115,11 +115,14 @@ func TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped(t *testing.T) {
 	}
 	c.requireNoEvidence(4, 5)
 
-	t.Run("KnownValidatorFromACheckpointLacksEarlierHandovers", func(t *testing.T) {
-		_, err := c.newClient(7).GetRound(t.Context(), latest.Header.Round)
-		if err != nil {
-			require.ErrorIs(t, err, client.ErrPruned)
-		}
-		knownbug.ExpectFailure(t, "OP103", err)
-	})
+	// A client with only the genesis file needs the handovers before the checkpoint, and the leaves that prove them.
+	for _, id := range []int{7, checkpointObserver} {
+		reader := c.newClient(id)
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			served, err := reader.GetRound(t.Context(), latest.Header.Round)
+			require.NoError(collect, err)
+			require.Equal(collect, latest.Header.Hash(), served.Header.Hash())
+		}, testTimeout, pollInterval, "node %d", id)
+		c.saveCheckpoint(id)
+	}
 }

@@ -35,16 +35,24 @@ func (s *Syncer) RunBackfill(ctx context.Context) {
 	defer tasks.Wait()
 	// Each kind has its own task, so that data which no source has delays no other.
 	var signals []wakeup.Signal
+	known := s.getTipState()
 	for _, fetch := range []func(context.Context) error{s.BackfillLeaves, s.BackfillHandovers, s.BackfillRounds, s.searchBaseCertificates} {
 		signal := wakeup.New()
 		signals = append(signals, signal)
 		tasks.Go(func() { s.repeatBackfill(ctx, signal, fetch) })
 	}
 	for {
+		changed := s.store.Changed()
+		if current := s.getTipState(); current != known {
+			known = current
+			s.workFound.Notify()
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.gapCreated:
+		case <-changed:
+			continue
+		case <-s.workFound:
 		case <-s.store.DamageFound():
 			s.options.OnHistoryChange()
 		}
@@ -52,6 +60,19 @@ func (s *Syncer) RunBackfill(ctx context.Context) {
 			signal.Notify()
 		}
 	}
+}
+
+// tipState changes when an append can have given the backfill work: the first history root makes missing leaves verifiable,
+// and a restart or a handover can follow an uncertified base.
+type tipState struct {
+	formatVersion uint16
+	incarnation   uint64
+	committeeHash chain.Hash
+}
+
+func (s *Syncer) getTipState() tipState {
+	tip := s.getStoredTip()
+	return tipState{tip.FormatVersion, max(tip.Incarnation, tip.Certificate.Incarnation), tip.NextCommitteeHash}
 }
 
 func (s *Syncer) repeatBackfill(ctx context.Context, signal wakeup.Signal, fetch func(context.Context) error) {

@@ -38,7 +38,7 @@ func (s *Syncer) Bootstrap(ctx context.Context, source Source) error {
 		return nil
 	}
 	s.options.OnDelivery(source, 1)
-	defer s.gapCreated.Notify()
+	defer s.workFound.Notify()
 	return classifyWriteError(s.store.StartAt(first))
 }
 

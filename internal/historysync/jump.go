@@ -22,7 +22,7 @@ func (s *Syncer) Jump(ctx context.Context, source HTTPSource, number uint64) err
 		number = min(number, trusted.Round)
 	}
 	target, err := fetchRound(ctx, source, Position{Round: number})
-	if err != nil || !verification.IsJumpTarget(tip.Height, target) {
+	if err != nil || !verification.NewJumpRange(tip.Height, s.root.Checkpoint.Header.Height, verification.MinJumpRounds).Contains(target) {
 		return err
 	}
 	if err := s.root.CheckAge(); err != nil {
@@ -86,7 +86,7 @@ func (s *Syncer) StoreJump(jump *verification.Jump) error {
 		return classifyWriteError(err)
 	}
 	s.root.ObserveTip()
-	defer s.gapCreated.Notify()
+	defer s.workFound.Notify()
 	for index := range slices.Backward(jump.Handovers) {
 		if err := s.storeHandover(&jump.Handovers[index]); err != nil {
 			return classifyWriteError(err)

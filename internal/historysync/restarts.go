@@ -87,7 +87,7 @@ func (s *Syncer) followRestart(ctx context.Context, source HTTPSource) (isTrunca
 	s.options.Logger.Warn("a restart has truncated the chain, and the dropped rounds are kept as orphans",
 		"restart", first.Header.Incarnation, "base_round", first.Header.PreviousRound, "last_dropped_round", tip.Round)
 	s.options.OnDelivery(source, 1)
-	defer s.gapCreated.Notify()
+	defer s.workFound.Notify()
 	return true, classifyWriteError(s.replaceBranch(&search, first))
 }
 

@@ -11,18 +11,6 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
-// addRestart continues network from its tip with five rounds of a new incarnation. It returns network.
-func addRestart(network *apitest.Network, incarnation uint64, isBaseCertified bool) *apitest.Network {
-	if certificate := network.Builder.Restart(incarnation); !isBaseCertified {
-		base := *network.Rounds[network.Tip.Header.Round]
-		base.Certificate = certificate
-		network.Rounds[base.Header.Round] = &base
-	}
-	network.AddRound(chaintest.Options{Round: incarnation})
-	network.AddRounds(4)
-	return network
-}
-
 func TestRestartTruncatesTheChainAndKeepsOrphans(t *testing.T) {
 	t.Parallel()
 	withOtherBase := newNetwork(6)
@@ -32,12 +20,12 @@ func TestRestartTruncatesTheChainAndKeepsOrphans(t *testing.T) {
 		firstRound          uint64
 		expectedOrphanCount int
 	}{
-		"certified base":             {addRestart(newNetwork(6), 30, true), 0, 14},
-		"uncertified base":           {addRestart(newNetwork(6), 30, false), 0, 14},
-		"base of another branch":     {addRestart(withOtherBase, 30, false), 0, 14},
-		"genesis header as the base": {addRestart(newNetwork(0), 30, true), 0, 20},
-		"base before the checkpoint": {addRestart(newNetwork(6), 30, true), 11, 10},
-		"two restarts":               {addRestart(addRestart(newNetwork(6), 30, true), 40, false), 0, 14},
+		"certified base":             {newNetwork(6).AddRestart(30, true), 0, 14},
+		"uncertified base":           {newNetwork(6).AddRestart(30, false), 0, 14},
+		"base of another branch":     {withOtherBase.AddRestart(30, false), 0, 14},
+		"genesis header as the base": {newNetwork(0).AddRestart(30, true), 0, 20},
+		"base before the checkpoint": {newNetwork(6).AddRestart(30, true), 11, 10},
+		"two restarts":               {newNetwork(6).AddRestart(30, true).AddRestart(40, false), 0, 14},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -62,7 +50,7 @@ func TestRetiredKeysCauseNoTruncation(t *testing.T) {
 	network := newNetwork(10)
 	addTerms(network, 25)
 	d := newDestination(t, network, startNode(t, network, 0))
-	_, err := d.followNode(t, startNode(t, addRestart(newNetwork(6), 30, true), 0))
+	_, err := d.followNode(t, startNode(t, newNetwork(6).AddRestart(30, true), 0))
 	require.ErrorIs(t, err, store.ErrConflict)
 	d.requireRounds(t, network, 1)
 }
@@ -72,7 +60,7 @@ func TestLaterRestartHidesNoFork(t *testing.T) {
 	network, forked := newNetwork(20), newNetwork(6)
 	forked.AddRound(chaintest.Options{Price: getMinPrice})
 	d := newDestination(t, network, startNode(t, network, 0))
-	err, _ := d.followNode(t, startNode(t, addRestart(forked, 30, true), 0))
+	err, _ := d.followNode(t, startNode(t, forked.AddRestart(30, true), 0))
 	require.ErrorIs(t, err, store.ErrFork)
 	d.requireRounds(t, network, 1)
 }

@@ -112,7 +112,12 @@ func (r *Root) checkStoredCommittee(tip *chain.Header) error {
 // CheckRounds returns trust.ErrUnverifiable if one of the verified rounds contradicts the checkpoint.
 func (r *Root) CheckRounds(rounds ...*chain.Round) error {
 	for _, round := range rounds {
-		if err := r.checkHeader(&round.Header); err != nil {
+		// The base of a later restart can be of another branch than the checkpoint.
+		header := &round.Header
+		if !round.IsCertified() && round.Certificate.Incarnation > r.Checkpoint.Header.Round && !r.Checkpoint.IsRetired(header.CommitteeHash) {
+			continue
+		}
+		if err := r.checkHeader(header); err != nil {
 			return err
 		}
 	}

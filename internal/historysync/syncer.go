@@ -41,7 +41,7 @@ type Syncer struct {
 	root    *Root
 	// tipMutex makes a truncation and the write that follows it one step, so that no source can append the dropped branch again.
 	tipMutex   sync.Mutex
-	gapCreated wakeup.Signal
+	workFound wakeup.Signal
 
 	roundRanking, leafRanking, handoverRanking, committeeRanking Ranking[Source]
 }
@@ -54,7 +54,7 @@ func New(options Options) *Syncer {
 	if options.OnHistoryChange == nil {
 		options.OnHistoryChange = func() {}
 	}
-	s := &Syncer{options: options, store: options.Store, root: options.Root, gapCreated: wakeup.New()}
+	s := &Syncer{options: options, store: options.Store, root: options.Root, workFound: wakeup.New()}
 	for _, ranking := range []*Ranking[Source]{&s.roundRanking, &s.leafRanking, &s.handoverRanking, &s.committeeRanking} {
 		ranking.OnFailure = options.OnFailure
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"net/http"
 	"path/filepath"
 	"testing"
 
@@ -26,4 +27,30 @@ func TestRoundThatContradictsTheCheckpointStopsTheNode(t *testing.T) {
 	forked, _ := fork.Extend(chaintest.Options{Round: 3})
 	f.machine.emit(&replica.Output{Rounds: []replica.Published{{Round: forked}}})
 	require.ErrorContains(t, receiveFrom(t, f.exited), "contradicts checkpoint file")
+}
+
+func TestRestartMayReplaceTheRoundOfTheCheckpointByItsBase(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	f.publishRounds(1)
+	parent := f.builder.Tip
+	trusted := f.writeCheckpoint()
+	f.performOutput(&replica.Output{Rounds: []replica.Published{{Round: trusted}}})
+	f.shutDown()
+
+	f.builder.Tip = parent
+	base, _ := f.builder.Extend(chaintest.Options{Round: 3})
+	base.Certificate = f.builder.Restart(5)
+	successor, _ := f.builder.Extend(chaintest.Options{})
+	// Each start compares the stored chain with the checkpoint.
+	for _, output := range []*replica.Output{
+		{Truncation: &replica.Truncation{Height: parent.Header.Height}, Rounds: []replica.Published{{Round: base}}},
+		{Rounds: []replica.Published{{Round: successor}}},
+	} {
+		f.start()
+		f.performOutput(output)
+		f.shutDown()
+	}
+	f.start()
+	f.requireRoundResponse(5, http.StatusOK, successor.Header.Hash().String())
 }

@@ -82,6 +82,18 @@ func (n *Network) HandOver(firstID int, pairs []string) *chain.Round {
 	return round
 }
 
+// AddRestart continues the chain from its tip with five rounds of a new incarnation. It returns n.
+func (n *Network) AddRestart(incarnation uint64, isBaseCertified bool) *Network {
+	if certificate := n.Restart(incarnation); !isBaseCertified {
+		base := *n.Rounds[n.Tip.Header.Round]
+		base.Certificate = certificate
+		n.Rounds[base.Header.Round] = &base
+	}
+	n.AddRound(chaintest.Options{Round: incarnation})
+	n.AddRounds(4)
+	return n
+}
+
 // NewEvidence returns a proof of conflicting commits and one of conflicting votes, by member 0 of the genesis committee.
 func (n *Network) NewEvidence() []*chain.Evidence {
 	key, tip := chaintest.NewKey(0), chain.Tip{Genesis: n.Genesis, Header: n.Genesis.Header(), Committee: n.Genesis.Committee}

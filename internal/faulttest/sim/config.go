@@ -49,6 +49,8 @@ type Config struct {
 	ForgeRoundTrip func(node, peer int, actual time.Duration) time.Duration
 	// Twins run as two unmodified replicas with one key. Each peer is connected to one of the two.
 	Twins []int
+	// MinJumpRounds, if not 0, is the lag from which a node takes the newest round first, and backfills the others.
+	MinJumpRounds uint64
 	// StopsRetired stops each node for good once it reports that it is retired.
 	StopsRetired bool
 	// CallsOperators restores rounds and accepts the loss of data after the last fault, if the quorum needs that.

@@ -40,7 +40,7 @@ func (s *simulation) applyDiskFault(n *node, fault DiskFault, snapshot disk) {
 		}
 	case DiskHistoryTruncated:
 		n.lostRound = max(n.lostRound, max(n.disk.getLogStart().GetStamp(), 1)-1)
-		n.disk.rounds = slices.Clip(n.disk.rounds[:s.random.IntN(len(n.disk.rounds)+1)])
+		n.disk.keepRounds(s.random.IntN(len(n.disk.rounds) + 1))
 	}
 	s.tracef(n, "has disk fault %d", fault)
 	s.result.DiskFaultCount++

@@ -12,10 +12,10 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// disk is a node's durable state. It implements replica.History.
+// disk is a node's durable state. It implements replica.History and blocksync.Prover.
 type disk struct {
 	committees []*chain.Committee
-	// rounds[i] has height 2i + 2.
+	// rounds[i] has height 2i + 2. Its Round is nil in a gap, which the round of a Jump follows.
 	rounds    []replica.Published
 	log       []*wire.Record
 	isLogLost bool
@@ -24,7 +24,7 @@ type disk struct {
 func (d *disk) LatestHeight() uint64 { return 2 * uint64(len(d.rounds)) }
 
 func (d *disk) RoundAtHeight(height uint64) (*chain.Round, error) {
-	if height == 0 || height%2 == 1 || height > d.LatestHeight() {
+	if height == 0 || height%2 == 1 || height > d.LatestHeight() || d.rounds[height/2-1].Round == nil {
 		return nil, fmt.Errorf("no round is stored at height %d", height)
 	}
 	return d.rounds[height/2-1].Round, nil
@@ -32,7 +32,7 @@ func (d *disk) RoundAtHeight(height uint64) (*chain.Round, error) {
 
 func (d *disk) Transcript(round uint64) (*chain.Transcript, error) {
 	for _, published := range d.rounds {
-		if published.Round.Header.Round == round && published.Transcript != nil {
+		if published.Transcript != nil && published.Round.Header.Round == round {
 			return published.Transcript, nil
 		}
 	}

@@ -52,7 +52,20 @@ func Generate(seed uint64, memberCount int) Config {
 	if g.drawChance(0.4) {
 		g.drawNeighborhood()
 	}
+	if g.drawChance(0.5) {
+		g.config.MinJumpRounds = 2
+	}
+	if g.config.MinJumpRounds != 0 && g.drawChance(0.3) {
+		g.config.Faults = append(g.config.Faults, g.drawLongOutage())
+	}
 	return g.config
+}
+
+// drawLongOutage lets one node miss enough rounds for a jump.
+func (g *generator) drawLongOutage() Fault {
+	period := g.config.Period
+	return Fault{At: g.drawFaultTime() + period/2, Duration: 2*period + g.drawDuration(3*period), Nodes: g.drawNodes(1),
+		Effect: drawOne[Effect](g, g.drawCrash(), Pause{}, Partition{})}
 }
 
 // drawNeighborhood puts at least four nodes so close together that some rely on the others as aggregators.

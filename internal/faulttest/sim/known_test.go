@@ -32,11 +32,6 @@ func checkDuration(name string, actual, limit time.Duration) error {
 	return nil
 }
 
-func TestKnownCatchUpOfANeededMemberExceedsAPeriod(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "KP8", checkRecoveryWithLaggingMember(t, 1500))
-}
-
 // Nodes 4 and 5, half of the next committee, crash after the change is scheduled. The whole first committee keeps running.
 func TestChangeToAStoppedQuorumIsDropped(t *testing.T) {
 	const nodeCount = 6

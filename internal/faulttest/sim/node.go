@@ -136,7 +136,7 @@ func (s *simulation) startNode(n *node) {
 	_, _ = s.entropy.Read(randomSeed[:]) // ChaCha8.Read never fails.
 	config := replica.Config{Genesis: s.genesis, Signer: &n.keys, Verifier: &n.keys, Random: rand.NewChaCha8(randomSeed),
 		Sample:  func(pairs []string) chain.Report { return chain.NewExactReport(s.samplePrices(n, pairs)) },
-		History: &n.disk, Log: slices.Clone(n.disk.log), IsLogLost: n.disk.isLogLost}
+		History: &n.disk, Log: slices.Clone(n.disk.log), IsLogLost: n.disk.isLogLost, MinJumpRounds: s.config.MinJumpRounds}
 	var err error
 	if slices.Contains(s.config.Byzantine, n.id) && s.config.Adversary == nil {
 		n.machine, err = byzantine.New(byzantine.Config{Seed: s.config.Seed, GetTruePrices: s.getTruePrices,
@@ -151,6 +151,10 @@ func (s *simulation) startNode(n *node) {
 	n.machine.SetApprovals(n.approvals)
 	n.wakeAt = noWake
 	n.busyUntil = 0
+	// An old copy of the disk can have a gap again.
+	if slices.ContainsFunc(n.disk.rounds, isInGap) {
+		s.scheduleBackfill(n)
+	}
 	s.wakeNode(n, s.now)
 }
 
@@ -254,7 +258,7 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 	if rounds := output.Rounds[:countPerformed(StepRounds, len(output.Rounds))]; len(rounds) > 0 {
 		n.busyUntil += s.config.Costs.Sync
 		for _, published := range rounds {
-			n.disk.rounds = append(n.disk.rounds, s.checkPublication(n, published))
+			s.storeRound(n, published)
 		}
 	}
 	for index := 0; index < len(output.Certificates) && (interruptedStep == StepNone || interruptedStep > StepRounds); index++ {

@@ -15,7 +15,8 @@ func (s *simulation) checkPublication(n *node, published replica.Published) repl
 	round, header := published.Round, &published.Round.Header
 	hash, state := header.Hash(), s.getHeaderState(header)
 	parent, err := n.disk.RoundAtHeight(n.disk.LatestHeight())
-	if header.Height != n.disk.LatestHeight()+2 || err == nil && parent.Header.Hash() != header.PreviousHash {
+	isSuccessor := header.Height == n.disk.LatestHeight()+2 && (err != nil || parent.Header.Hash() == header.PreviousHash)
+	if !isSuccessor && (published.Jump == nil || err != nil || !s.isAncestor(&parent.Header, header)) {
 		s.failf(InvariantOrder, "node %s stores height %d, which does not extend its height %d", n.name, header.Height, n.disk.LatestHeight())
 	}
 	s.checkCertificate(n, state, round)

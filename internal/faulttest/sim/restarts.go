@@ -144,12 +144,11 @@ func (s *simulation) checkRoundNumber(header *chain.Header) {
 func (s *simulation) truncateDisk(n *node, height uint64) {
 	s.tracef(n, "truncates its chain to height %d", height)
 	for _, dropped := range n.disk.rounds[height/2:] {
-		header := &dropped.Round.Header
-		if dropped.Round.IsCertified() && !s.getHeaderState(header).mayBeDropped {
-			s.failf(InvariantDurability, "node %s drops the certified round %d", n.name, header.Round)
+		if round := dropped.Round; round != nil && round.IsCertified() && !s.getHeaderState(&round.Header).mayBeDropped {
+			s.failf(InvariantDurability, "node %s drops the certified round %d", n.name, round.Header.Round)
 		}
 	}
-	n.disk.rounds = slices.Clip(n.disk.rounds[:height/2])
+	n.disk.keepRounds(int(height / 2))
 	s.result.TruncationCount++
 }
 

@@ -61,7 +61,7 @@ type Result struct {
 	Events  map[string]int
 	Firings map[byzantine.Behavior]int
 
-	EventCount, CrashCount, DiskFaultCount, EvidenceCount, TruncationCount int
+	EventCount, CrashCount, DiskFaultCount, EvidenceCount, TruncationCount, JumpCount int
 	// CheckedRoundCount counts the checks of a round's deadline.
 	CheckedRoundCount int
 	// Peaks shows how close the honest nodes came to a limit.
@@ -167,7 +167,7 @@ func (r *Result) listCounts() map[string]int {
 	counts := map[string]int{"simulator events": r.EventCount, "crashes": r.CrashCount,
 		"crashes with a disk fault": r.DiskFaultCount, "evidence": r.EvidenceCount, "rounds": len(r.Rounds),
 		"checks of a deadline": r.CheckedRoundCount, "rounds unknown": r.CountUnknownRounds(), "rounds skipped": r.CountSkippedRounds(),
-		"restarts": len(r.Restarts), "orphans": len(r.Orphans), "truncations": r.TruncationCount}
+		"restarts": len(r.Restarts), "orphans": len(r.Orphans), "truncations": r.TruncationCount, "jumps": r.JumpCount}
 	for _, published := range r.Rounds {
 		header := &published.Round.Header
 		if !published.Round.IsCertified() {

@@ -60,6 +60,12 @@ func TestFaultyMembersCannotStarveTheCatchUpOfANeededMember(t *testing.T) {
 	}
 }
 
+// Without the jump, this takes two periods.
+func TestNeededMemberCatchesUp1500RoundsWithinAPeriod(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkRecoveryWithLaggingMember(t, 1500))
+}
+
 func TestNeededMemberCatchesUp600RoundsWithinAPeriod(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkRecoveryWithLaggingMember(t, 600))

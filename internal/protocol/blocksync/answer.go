@@ -33,13 +33,11 @@ func getRoundLimit(request *wire.Message) int {
 	return int(min(cmp.Or(request.GetSyncRequest().GetLastRoundCount(), verification.MaxRoundCount), verification.MaxRoundCount))
 }
 
-// getJumpHeight returns the height to which request can jump at a node with latestHeight, or 0.
-func getJumpHeight(request *wire.Message, latestHeight uint64) uint64 {
-	height, nextHeight := min(request.GetSyncRequest().GetMaxJumpHeight(), latestHeight), request.GetHeight()
-	if nextHeight < 4 || nextHeight > height || height-nextHeight+2 < 2*verification.MinJumpRounds {
-		return 0
-	}
-	return height
+// getJumpRange returns the targets of request at a node with latestHeight, and whether there is any.
+func getJumpRange(request *wire.Message, latestHeight uint64) (_ verification.JumpRange, canJump bool) {
+	body, nextHeight := request.GetSyncRequest(), request.GetHeight()
+	targets := verification.JumpRange{MinHeight: body.GetMinJumpHeight(), MaxHeight: min(body.GetMaxJumpHeight(), latestHeight)}
+	return targets, nextHeight >= 4 && nextHeight < targets.MinHeight && targets.MinHeight <= targets.MaxHeight
 }
 
 // Answer returns the response to a Job. It stops growing at targetSize bytes, or before a round
@@ -60,9 +58,9 @@ func buildResponse(history History, request *wire.Message, latestHeight uint64, 
 		return builder.response
 	}
 	prover, isProver := history.(Prover)
-	if height := getJumpHeight(request, latestHeight); isProver && height != 0 {
+	if targets, canJump := getJumpRange(request, latestHeight); isProver && canJump {
 		jump := newResponseBuilder(history, targetSize)
-		if jump.addJump(prover, request.GetHeight()-2, parseHash(body.GetNextCommitteeHash()), height) {
+		if jump.addJump(prover, request.GetHeight()-2, parseHash(body.GetNextCommitteeHash()), targets) {
 			return jump.response
 		}
 	}

@@ -28,8 +28,8 @@ const (
 // Client requests the rounds after the tip: many from one random peer that claims them, again from the same
 // while it is fast, and after one miss a single round from members of more than W/3 at once.
 type Client struct {
-	// MaxJumpHeight is the highest round that the replica accepts as a jump from its tip.
-	MaxJumpHeight uint64
+	// JumpRange holds the rounds that the replica accepts as a jump from its tip.
+	JumpRange verification.JumpRange
 
 	drawRandom func() uint64
 	sources    map[*peers.Peer]*source
@@ -200,9 +200,9 @@ func (c *Client) sendRequest(m *peers.Members, p *peers.Peer, height uint64, kin
 
 	isProbe := kind == requestProbe
 	request := &wire.SyncRequest{IsProbe: isProbe, WithTranscripts: !isProbe && p.Height <= height+transcriptHeights}
-	if height == c.height && p.Height >= height+2*verification.MinJumpRounds {
+	if targets := c.JumpRange; height == c.height && targets.MaxHeight != 0 && p.Height > targets.MinHeight {
 		committeeHash := m.Committee.Hash()
-		request.MaxJumpHeight, request.NextCommitteeHash = c.MaxJumpHeight, committeeHash[:]
+		request.MinJumpHeight, request.MaxJumpHeight, request.NextCommitteeHash = targets.MinHeight, targets.MaxHeight, committeeHash[:]
 	}
 	m.Send(p, &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: request}})
 }

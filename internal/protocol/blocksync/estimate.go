@@ -89,7 +89,7 @@ func (s *Server) estimateRounds(committee *chain.Committee, request *wire.Messag
 		documentsSize = s.changes.documentSize
 	}
 	// A jump has a proof, and can exceed targetSize by one handover with its committee.
-	if getJumpHeight(request, s.StoredHeight) != 0 {
+	if _, canJump := getJumpRange(request, s.StoredHeight); canJump {
 		documentsSize += documentsSize + bytesPerHeader + memberCount + bytesPerProof
 	}
 

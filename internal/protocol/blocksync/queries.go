@@ -71,9 +71,10 @@ func (b *responseBuilder) addHeaders(headers ...chain.CertifiedHeader) {
 	}
 }
 
-// addJump answers a requester whose tip has tipHeight and names committeeHash with the round at height, and reports whether it could.
+// addJump answers a requester whose tip has tipHeight and names committeeHash with the last of targets, and reports whether it could.
 // If the handovers in between exceed targetSize, the jump ends at the first one that does not fit.
-func (b *responseBuilder) addJump(prover Prover, tipHeight uint64, committeeHash chain.Hash, height uint64) bool {
+func (b *responseBuilder) addJump(prover Prover, tipHeight uint64, committeeHash chain.Hash, targets verification.JumpRange) bool {
+	height := targets.MaxHeight
 	// After an error the list is short, and ends before the target's committee.
 	handovers, _ := prover.ListHandovers(committeeHash, verification.MaxRoundCount)
 	for index, handover := range handovers {
@@ -90,7 +91,7 @@ func (b *responseBuilder) addJump(prover Prover, tipHeight uint64, committeeHash
 	if err == nil && !target.IsCertified() {
 		target, err = b.history.RoundAtHeight(height - 2)
 	}
-	if err != nil || !verification.IsJumpTarget(tipHeight, target) || target.Header.CommitteeHash != committeeHash {
+	if err != nil || !targets.Contains(target) || target.Header.CommitteeHash != committeeHash {
 		return false
 	}
 	proof, err := prover.ProveHistory(target.Header.HistorySize(), tipHeight/2-1)

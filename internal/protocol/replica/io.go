@@ -61,6 +61,8 @@ type Config struct {
 	IsLogLost bool
 	// CheckpointHeight is the height of the node's checkpoint, or 0. The member never votes at or below it.
 	CheckpointHeight uint64
+	// MinJumpRounds, if at least 2, replaces verification.MinJumpRounds, so that short simulations reach a jump.
+	MinJumpRounds uint64
 }
 
 // Output lists effects. The driver performs steps 1 to 4 in order, and stops the node if one of

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -53,10 +54,7 @@ func (r *Replica) advanceSync() {
 	if r.loadTipHistory() {
 		r.resumeAfterSync()
 	}
-	// Only a History with a history tree can hold a gap.
-	if _, canJump := r.config.History.(blocksync.Prover); canJump {
-		r.syncClient.MaxJumpHeight = r.getKnownChain().GetMaxJumpHeight()
-	}
+	r.syncClient.JumpRange = r.getJumpRange()
 	r.syncClient.Advance(r.members, r.tip.Header.Height+heightsPerRound, delay, needsOutsiders)
 
 	r.syncServer.StoredHeight = r.storedHeight
@@ -77,20 +75,25 @@ func (r *Replica) hasResponsiveQuorum() bool {
 	return committee.IsQuorum(committee.SumWeights(r.members.FindResponsive(previousRound)))
 }
 
+// getJumpRange is empty unless the History has a history tree, which a gap needs, and the tip is its newest round.
+func (r *Replica) getJumpRange() verification.JumpRange {
+	if _, isProver := r.config.History.(blocksync.Prover); !isProver || r.storedHeight != r.tip.Header.Height {
+		return verification.JumpRange{}
+	}
+	return verification.NewJumpRange(r.storedHeight, r.config.CheckpointHeight, cmp.Or(r.config.MinJumpRounds, verification.MinJumpRounds))
+}
+
 func (r *Replica) getKnownChain() verification.Chain {
 	return verification.Chain{
-		CheckpointHeight: r.config.CheckpointHeight,
-		Tip:              r.tip,
-		Verifier:         r.config.Verifier,
-		GetCommittee:     func(hash chain.Hash) *chain.Committee { return r.documents.byHash[hash] },
+		JumpRange:    r.getJumpRange(),
+		Tip:          r.tip,
+		Verifier:     r.config.Verifier,
+		GetCommittee: func(hash chain.Hash) *chain.Committee { return r.documents.byHash[hash] },
 	}
 }
 
-// publishJump moves the tip to the verified round of result. Its proof is for the tip, which must be the newest stored round.
+// publishJump moves the tip to the verified round of result.
 func (r *Replica) publishJump(result verification.Result) {
-	if r.syncClient.MaxJumpHeight == 0 || r.storedHeight != r.tip.Header.Height {
-		return
-	}
 	synced, committee := result.Rounds[0], r.tip.Committee
 	for _, committee = range append([]*chain.Committee{committee}, result.JumpCommittees...) {
 		r.addDocument(committee)

@@ -1134,7 +1134,8 @@ type SyncRequest struct {
 	//	*SyncRequest_HandoverOf
 	//	*SyncRequest_RestartsAfter
 	Query isSyncRequest_Query `protobuf_oneof:"query"`
-	// The requester accepts a jump from its tip to a round of at most this height, instead of the next rounds.
+	// The requester accepts a jump from its tip to a round between these heights, instead of the next rounds.
+	MinJumpHeight uint64 `protobuf:"varint,11,opt,name=min_jump_height,json=minJumpHeight,proto3" json:"min_jump_height,omitempty"`
 	MaxJumpHeight uint64 `protobuf:"varint,9,opt,name=max_jump_height,json=maxJumpHeight,proto3" json:"max_jump_height,omitempty"`
 	// The committee that the requester's tip names, where the handovers of a jump start.
 	NextCommitteeHash []byte `protobuf:"bytes,10,opt,name=next_committee_hash,json=nextCommitteeHash,proto3" json:"next_committee_hash,omitempty"`
@@ -1241,6 +1242,13 @@ func (x *SyncRequest) GetRestartsAfter() uint64 {
 		if x, ok := x.Query.(*SyncRequest_RestartsAfter); ok {
 			return x.RestartsAfter
 		}
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetMinJumpHeight() uint64 {
+	if x != nil {
+		return x.MinJumpHeight
 	}
 	return 0
 }
@@ -2363,7 +2371,7 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"block_hash\x18\x03 \x01(\fR\tblockHash\x12\x18\n" +
 	"\asigners\x18\x04 \x01(\fR\asigners\x12\x16\n" +
-	"\x06shares\x18\x05 \x01(\fR\x06shares\"\x93\x03\n" +
+	"\x06shares\x18\x05 \x01(\fR\x06shares\"\xbb\x03\n" +
 	"\vSyncRequest\x12)\n" +
 	"\x10with_transcripts\x18\x01 \x01(\bR\x0fwithTranscripts\x12\x1b\n" +
 	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12\x19\n" +
@@ -2375,6 +2383,7 @@ const file_wire_proto_rawDesc = "" +
 	"\vhandover_of\x18\a \x01(\fH\x00R\n" +
 	"handoverOf\x12'\n" +
 	"\x0erestarts_after\x18\b \x01(\x04H\x00R\rrestartsAfter\x12&\n" +
+	"\x0fmin_jump_height\x18\v \x01(\x04R\rminJumpHeight\x12&\n" +
 	"\x0fmax_jump_height\x18\t \x01(\x04R\rmaxJumpHeight\x12.\n" +
 	"\x13next_committee_hash\x18\n" +
 	" \x01(\fR\x11nextCommitteeHashB\a\n" +

@@ -22,10 +22,26 @@ type Jump struct {
 	Proof chain.HistoryProof
 }
 
-// IsJumpTarget reports whether a node whose tip has tipHeight should jump to round.
-func IsJumpTarget(tipHeight uint64, round *chain.Round) bool {
-	isFar := round.Header.Height >= tipHeight+2*MinJumpRounds
-	return tipHeight > 0 && isFar && round.Header.FormatVersion != chain.Format1 && round.IsCertified()
+// JumpRange holds the lowest and the highest height to which a node jumps. The zero value contains no round.
+type JumpRange struct{ MinHeight, MaxHeight uint64 }
+
+// NewJumpRange returns the targets that are at least minRoundCount rounds after tipHeight. No jump passes checkpointHeight,
+// whose round the node must compare. None starts at genesis, since a store counts the rounds before its first as pruned.
+func NewJumpRange(tipHeight, checkpointHeight, minRoundCount uint64) JumpRange {
+	targets := JumpRange{tipHeight + 2*minRoundCount, math.MaxUint64}
+	if checkpointHeight > tipHeight {
+		targets.MaxHeight = checkpointHeight
+	}
+	if tipHeight == 0 || targets.MinHeight > targets.MaxHeight {
+		return JumpRange{}
+	}
+	return targets
+}
+
+// Contains reports whether round is in the range, and has a history root and its own certificate.
+func (r JumpRange) Contains(round *chain.Round) bool {
+	header := &round.Header
+	return header.Height >= max(r.MinHeight, 1) && header.Height <= r.MaxHeight && header.FormatVersion != chain.Format1 && round.IsCertified()
 }
 
 // VerifyHandovers checks that handovers end consecutive terms, starting with the term that follows the trusted header last.
@@ -73,7 +89,7 @@ func (c Chain) verifyJump(response *wire.SyncResponse, decoded *Response, height
 	if height != tip.Height+2 {
 		return Result{}, nil
 	}
-	if !IsJumpTarget(tip.Height, jump.Round) || jump.Round.Header.Height > c.GetMaxJumpHeight() {
+	if !c.JumpRange.Contains(jump.Round) {
 		return Result{}, fmt.Errorf("round %d is no target of a jump from height %d", jump.Round.Header.Round, tip.Height)
 	}
 	if len(proof)%hashSize != 0 || len(proof) > hashSize*(chain.MaxFrontierLength+1) {
@@ -105,14 +121,6 @@ func (c Chain) verifyJump(response *wire.SyncResponse, decoded *Response, height
 		result.JumpCommittees = append(result.JumpCommittees, committee)
 	}
 	return result, nil
-}
-
-// GetMaxJumpHeight lets no jump pass the checkpoint, whose round the node must compare.
-func (c Chain) GetMaxJumpHeight() uint64 {
-	if c.CheckpointHeight > c.Tip.Header.Height {
-		return c.CheckpointHeight
-	}
-	return math.MaxUint64
 }
 
 // verifyInNextTerm checks that header can descend from last, and that the committee which last names has signed it.

@@ -85,8 +85,7 @@ type Chain struct {
 	Verifier chain.Verifier
 	// GetCommittee returns a document that is already held, or nil.
 	GetCommittee func(chain.Hash) *chain.Committee
-	// CheckpointHeight is that of the node's checkpoint, or 0.
-	CheckpointHeight uint64
+	JumpRange    JumpRange
 }
 
 // Round is a verified successor. Transcript and Pending are nil if the response lacks them.

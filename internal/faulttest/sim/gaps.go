@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+)
+
+var errGap = errors.New("the stored rounds have a gap")
+
+func isInGap(published replica.Published) bool { return published.Round == nil }
+
+// keepRounds truncates the rounds to count, and further to the start of a gap that count ends in.
+func (d *disk) keepRounds(count int) {
+	for count > 0 && isInGap(d.rounds[count-1]) {
+		count--
+	}
+	d.rounds = slices.Clip(d.rounds[:count])
+}
+
+// ListHandovers implements blocksync.Prover. It ends at a handover in a gap.
+func (d *disk) ListHandovers(committeeHash chain.Hash, limit int) (handovers []chain.CertifiedHeader, _ error) {
+	for _, published := range d.rounds {
+		if round := published.Round; round != nil && round.Header.IsHandover() && round.Header.CommitteeHash == committeeHash {
+			handovers, committeeHash = append(handovers, chain.NewCertifiedHeader(round)), round.Header.NextCommitteeHash
+		}
+	}
+	return handovers[:min(limit, len(handovers))], nil
+}
+
+// ProveHistory implements blocksync.Prover. It fails until the backfill has ended.
+func (d *disk) ProveHistory(treeSize, index uint64) (chain.HistoryProof, error) {
+	if treeSize >= uint64(len(d.rounds)) || slices.ContainsFunc(d.rounds, isInGap) {
+		return chain.HistoryProof{}, errGap
+	}
+	var hashes []tlog.Hash
+	reader := tlog.HashReaderFunc(func(indexes []int64) (found []tlog.Hash, _ error) {
+		for _, storedIndex := range indexes {
+			found = append(found, hashes[storedIndex])
+		}
+		return found, nil
+	})
+	for leafIndex, child := range d.rounds[1 : treeSize+1] {
+		completed, _ := tlog.StoredHashesForRecordHash(int64(leafIndex), tlog.Hash(child.Round.Header.ParentLeaf()), reader) // reader never fails.
+		hashes = append(hashes, completed...)
+	}
+	return chain.ProveHistory(treeSize, index, reader)
+}
+
+// isAncestor follows the hash links from later, whose ancestors are published.
+func (s *simulation) isAncestor(earlier, later *chain.Header) bool {
+	for later.Height > earlier.Height+2 && s.published[later.PreviousHash] != nil {
+		later = s.published[later.PreviousHash].tip.Header
+	}
+	return later.PreviousHash == earlier.Hash()
+}
+
+// storeRound appends a round of an output to the disk of n, after a gap if it is a jump.
+func (s *simulation) storeRound(n *node, published replica.Published) {
+	published = s.checkPublication(n, published)
+	if published.Jump != nil {
+		s.result.JumpCount++
+		n.disk.rounds = append(n.disk.rounds, make([]replica.Published, int(published.Round.Header.Height/2)-1-len(n.disk.rounds))...)
+		s.scheduleBackfill(n)
+	}
+	n.disk.rounds = append(n.disk.rounds, published)
+}
+
+// scheduleBackfill stands for the driver's backfill, which the replica does not see. It repeats while n has a gap.
+func (s *simulation) scheduleBackfill(n *node) {
+	s.schedule(s.now+s.drawDuration(2*s.config.Period), func() {
+		for _, peer := range s.nodes {
+			if n.isHealthy() && peer.isHealthy() && n.links[peer.index].isUp {
+				n.disk.copyMissingRounds(&peer.disk)
+			}
+		}
+		if slices.ContainsFunc(n.disk.rounds, isInGap) {
+			s.scheduleBackfill(n)
+		}
+	})
+}
+
+// copyMissingRounds fills gaps from their ends with the rounds of source that link by hash, without transcripts.
+func (d *disk) copyMissingRounds(source *disk) {
+	for index := min(len(d.rounds)-1, len(source.rounds)) - 1; index >= 0; index-- {
+		offered, child := source.rounds[index].Round, d.rounds[index+1].Round
+		if isInGap(d.rounds[index]) && offered != nil && child != nil && child.Header.PreviousHash == offered.Header.Hash() {
+			d.rounds[index].Round = offered
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+)
+
+// copyPrefix returns another chain of the same network, which shares its first roundCount rounds.
+func copyPrefix(network *apitest.Network, roundCount int) *apitest.Network {
+	prefix := newBranch(network)
+	prefix.AddRounds(roundCount - 1)
+	return prefix
+}
+
+// startReplaceableUpstream forwards to node, until replace stops that node and names its successor.
+func startReplaceableUpstream(t *testing.T, node *apitest.Node) (upstreamURL string, replace func(*apitest.Node)) {
+	var current atomic.Pointer[apitest.Node]
+	current.Store(node)
+	proxy := &httputil.ReverseProxy{FlushInterval: -1, Rewrite: func(request *httputil.ProxyRequest) {
+		target, _ := url.Parse(current.Load().URL)
+		request.SetURL(target)
+	}}
+	return startServer(t, proxy.ServeHTTP), func(next *apitest.Node) { current.Swap(next).Stop() }
+}
+
+// switchNetwork makes the waits of gateways expect network, and moves their clock, which is that of previous, to its tip.
+func switchNetwork(previous, network *apitest.Network, gateways ...*testGateway) {
+	previous.AdvanceClock(network.Now().Sub(previous.Now()))
+	for _, gateway := range gateways {
+		gateway.network = network
+	}
+}
+
+func TestGatewaysFollowATruncationAndKeepTheOrphans(t *testing.T) {
+	t.Parallel()
+	const baseRound, lastDroppedRound, restartRound = 6, 40, 50
+	// The restarted chain is shorter than the dropped one, or so much longer that its rounds need the transcript backfill.
+	for _, laterCount := range []int{0, 80} {
+		t.Run(fmt.Sprint("laterCount=", laterCount), func(t *testing.T) {
+			t.Parallel()
+			dropped := newNetwork(lastDroppedRound)
+			restarted := copyPrefix(dropped, baseRound).AddRestart(restartRound, true)
+			restarted.AddRounds(laterCount)
+			upstreamURL, replace := startReplaceableUpstream(t, dropped.StartNode(t, apitest.NodeOptions{}))
+			// The second upstream never learns of the restart.
+			root := newGateway(t, dropped, upstreamURL, dropped.StartNode(t, apitest.NodeOptions{}).URL).start()
+			leaf := newGateway(t, dropped, root.url).start()
+			leaf.requireHistory(1)
+
+			switchNetwork(dropped, restarted, root, leaf)
+			replace(restarted.StartNode(t, apitest.NodeOptions{}))
+			leaf.waitForTip()
+			root.stop()
+			for _, gateway := range []*testGateway{root.start(), leaf} {
+				gateway.requireHistory(1)
+				for number := uint64(baseRound + 1); number <= lastDroppedRound; number++ {
+					orphan := dropped.Rounds[number]
+					gateway.waitForResponse(fmt.Sprint("/v1/rounds/", number), http.StatusGone, `"code":"unknown"`)
+					gateway.waitForResponse("/v1/orphans/"+orphan.Header.Hash().String(), http.StatusOK, string(schema.AppendFrame(
+						schema.AppendFrame(nil, schema.FrameRound, orphan.Encode()), schema.FrameTranscript, dropped.Transcripts[number].Encode())))
+				}
+				gateway.waitForResponse("/v1/forks", http.StatusOK, `"forks":[]`)
+			}
+		})
+	}
+}
+
+func TestGatewayFollowsARestartThatHasDroppedItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	for name, hasStartedBefore := range map[string]bool{"stored": true, "empty": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dropped := newNetwork(20)
+			node := dropped.StartNode(t, apitest.NodeOptions{})
+			upstreamURL, replace := startReplaceableUpstream(t, node)
+			gateway := newGateway(t, dropped, upstreamURL)
+			gateway.options.CheckpointFile = writeCheckpoint(t, dropped, node)
+			if hasStartedBefore {
+				gateway.start().waitForTip()
+				gateway.stop()
+			}
+			restarted := copyPrefix(dropped, 6).AddRestart(30, true)
+			switchNetwork(dropped, restarted, gateway)
+			replace(restarted.StartNode(t, apitest.NodeOptions{}))
+			// The second start compares the stored chain with the checkpoint.
+			for range 2 {
+				gateway.start().requireHistory(31)
+				gateway.stop()
+			}
+		})
+	}
+}
+
+func TestGatewayServesABaseOnlyWithItsOwnCertificate(t *testing.T) {
+	t.Parallel()
+	certified := newNetwork(6)
+	restarted := copyPrefix(certified, 6).AddRestart(30, false)
+	upstream := restarted.StartNode(t, apitest.NodeOptions{})
+	gateway := newGateway(t, restarted, upstream.URL).start()
+	gateway.waitForTip()
+	gateway.waitForResponse("/v1/rounds/6", http.StatusGone, `"code":"unknown"`)
+
+	base := certified.Rounds[6]
+	require.NoError(t, upstream.Store.PutCertificate(&base.Header, &base.Certificate))
+	restarted.Rounds[6] = base
+	gateway.requireHistory(1)
+}
+
+func TestForkBeforeARestartRaisesTheAlarmAtAGateway(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(20)
+	upstreamURL, replace := startReplaceableUpstream(t, network.StartNode(t, apitest.NodeOptions{}))
+	gateway := newGateway(t, network, upstreamURL).start()
+	gateway.waitForTip()
+	forked := copyPrefix(network, 6)
+	forked.AddRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
+	replace(forked.AddRestart(30, true).StartNode(t, apitest.NodeOptions{}))
+	gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
+	gateway.waitForResponse("/v1/rounds/20", http.StatusOK, network.Tip.Header.Hash().String())
+}
+
+func TestGatewayThatIsFarBehindServesTheNewestRoundBeforeItsBackfill(t *testing.T) {
+	t.Parallel()
+	network, isReleased := newNetwork(3), make(chan struct{})
+	upstream := network.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("from=4&", isReleased)})
+	gateway := newGateway(t, network, upstream.URL).start()
+	gateway.waitForTip()
+	gateway.stop()
+	network.HandOver(1, chaintest.NewPairs(3))
+	network.AddRound(chaintest.Options{Round: 20})
+	network.AddRounds(verification.MinJumpRounds)
+	upstream.Sync(t)
+
+	gateway.start().waitForTip()
+	_, err := gateway.newClient("").GetPrice(t.Context(), "BTC-USD")
+	require.NoError(t, err)
+	for _, path := range []string{"/v1/rounds/19", "/v1/rounds/20"} {
+		gateway.waitForResponse(path, http.StatusServiceUnavailable, `"syncing"`)
+	}
+	close(isReleased)
+	gateway.requireHistory(1)
+	gateway.waitForResponse("/v1/rounds/19", http.StatusGone, `"skipped"`)
+}
