@@ -50,12 +50,10 @@ groups:
           summary: A pair loses its price if another tenth of the weight stops reporting it. Run oracle members.
 
       - alert: OraclePairsUnpriced
-        # A gateway knows no trading hours. It takes a market as closed for the weekend if its pair had no price a week
-        # ago either, but had one half a week ago. Alertmanager can mute other closures by the label pair.
+        # A validator uses its own trading hours, and a gateway the certified reason.
         expr: |
           oracle_no_price_open_pairs > 0
-            or oracle_pair_no_price == 1 unless ignoring (pair) oracle_no_price_open_pairs
-              unless (oracle_pair_no_price offset 1w unless oracle_pair_no_price offset 84h)
+            or max without (reason) (oracle_pair_no_price{reason!="market_closed"}) unless ignoring (pair) oracle_no_price_open_pairs
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -120,25 +120,14 @@ tests:
           - {labels: '{alertname="OracleDuplicateKey", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleSourceDead", instance="wrong-symbols"}', value: 1}
 
-  # Hours 0 to 4 and 168 to 172 stand for two weekends. A pair has a series only while it has no price.
-  - interval: 5m
+  # A gateway has just started on a weekend. A pair has a series only while it has no price, and its reason can alternate.
+  - interval: 1m
     input_series:
-      - {series: 'oracle_pair_no_price{instance="gateway", pair="EUR-USD"}', values: 1x48 _x1967 1x48}
-      - {series: 'oracle_pair_no_price{instance="gateway", pair="BTC-USD"}', values: _x2016 1x48}
-      - {series: 'oracle_pair_no_price{instance="gateway", pair="ETH-USD"}', values: 1x2064}
+      - {series: 'oracle_pair_no_price{instance="gateway", pair="EUR-USD", reason="market_closed"}', values: 1x4}
+      - {series: 'oracle_pair_no_price{instance="gateway", pair="BTC-USD", reason="no_sources"}', values: 1 stale 1 stale 1}
+      - {series: 'oracle_pair_no_price{instance="gateway", pair="BTC-USD", reason="too_uncertain"}', values: _ 1 stale 1 stale}
     promql_expr_test:
       - expr: count by (pair) (ALERTS{alertname="OraclePairsUnpriced", alertstate="firing"})
-        eval_time: 170h
+        eval_time: 4m
         exp_samples:
           - {labels: '{pair="BTC-USD"}', value: 1}
-          - {labels: '{pair="ETH-USD"}', value: 1}
-
-  # Expected failure KE25: hours 0 to 4 are a gateway's first weekend or a holiday, so this alert is false.
-  - interval: 5m
-    input_series:
-      - {series: 'oracle_pair_no_price{instance="gateway", pair="EUR-USD"}', values: 1x48}
-    promql_expr_test:
-      - expr: count by (pair) (ALERTS{alertname="OraclePairsUnpriced", alertstate="firing"})
-        eval_time: 2h
-        exp_samples:
-          - {labels: '{pair="EUR-USD"}', value: 1}

@@ -72,7 +72,7 @@ func TestGatewayExportsUnpricedPairs(t *testing.T) {
 	network.AddRound(chaintest.Options{Price: func(_, pair int) chain.Price { return chain.Price(pair) * chain.MinPrice }})
 	gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL).start()
 	gateway.waitForResponse("/metrics", http.StatusOK, "\noracle_no_price_pairs 1\n")
-	gateway.waitForResponse("/metrics", http.StatusOK, `oracle_pair_no_price{pair="BTC-USD"} 1`)
+	gateway.waitForResponse("/metrics", http.StatusOK, `oracle_pair_no_price{pair="BTC-USD",reason="no_sources"} 1`)
 }
 
 func TestGatewayServesTheRoundOfItsCheckpointAndAuditsTheNext(t *testing.T) {

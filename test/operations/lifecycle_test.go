@@ -190,7 +190,7 @@ func followManual(t *testing.T, n *network) {
 		})
 	}
 	require.NoError(t, approvals.Wait())
-	gateway.waitForMetric(`oracle_pair_no_price\{pair="UNLISTED-USD"\} 1`)
+	gateway.waitForMetric(`oracle_pair_no_price\{pair="UNLISTED-USD",reason="no_sources"\} 1`)
 
 	erin.stopNode()
 	bob.waitForMetric(`oracle_missing_member_weight\{member="erin"\} 10`)

@@ -87,6 +87,8 @@ type Server struct {
 	origin  time.Time
 	// The limiters are separate, because accepts are sequential and would each wait behind all requests.
 	requestLimiter, acceptLimiter *rate.Limiter
+	// requestQueue holds the requests that are neither deferrable nor small reads, such as those for latest values.
+	requestQueue *fairQueue
 	// A deferrable request holds deferralSlot while it waits for requestLimiter, so that at most one precedes any other request.
 	// A small read holds one of smallReadSlots likewise.
 	deferralSlot, smallReadSlots, refusalSlots *semaphore.Weighted
@@ -119,6 +121,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	}
 	if limit := options.RequestsPerSecond; limit > 0 {
 		s.requestLimiter, s.acceptLimiter = rate.NewLimiter(rate.Limit(limit), 1+limit/100), rate.NewLimiter(rate.Limit(limit), 1+limit/100)
+		s.requestQueue = newFairQueue(s.requestLimiter)
 	}
 	server := &http.Server{
 		Handler: s, MaxHeaderBytes: maxHeadBytes - headSlackBytes, ReadTimeout: readTimeout,
@@ -163,12 +166,13 @@ func (s *Server) waitForRate(r *http.Request) error {
 	} else if s.options.IsSmallRead != nil && s.options.IsSmallRead(r) {
 		slots = s.smallReadSlots
 	}
-	if slots != nil {
-		if err := slots.Acquire(r.Context(), 1); err != nil {
-			return err
-		}
-		defer slots.Release(1)
+	if slots == nil {
+		return s.requestQueue.waitForToken(r.Context(), slotpool.GetSource(GetConnection(r.Context())))
 	}
+	if err := slots.Acquire(r.Context(), 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
 	return s.requestLimiter.Wait(r.Context())
 }
 

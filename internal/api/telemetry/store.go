@@ -25,7 +25,7 @@ var (
 	roundAgeGauge    = describeGauge("oracle_latest_round_age_seconds", "Time since the timestamp of the newest round.")
 
 	unpricedCountGauge = describeGauge("oracle_no_price_pairs", "Pairs without a price in the newest round.")
-	unpricedPairGauge  = describeGauge("oracle_pair_no_price", "1 for each pair without a price in the newest round.", "pair")
+	unpricedPairGauge  = describeGauge("oracle_pair_no_price", "1 for each pair without a price in the newest round.", "pair", "reason")
 	spareWeightGauge   = describeGauge("oracle_pair_spare_weight_min_ratio",
 		"Share of the total weight that can stop reporting before a pair that the newest round prices has no price.")
 )
@@ -73,7 +73,7 @@ func (s gaugeSink) emitPairGauges(committee *chain.Committee, results []chain.Re
 			continue
 		}
 		unpricedCount++
-		s.emitGauge(unpricedPairGauge, 1, committee.Pairs[index])
+		s.emitGauge(unpricedPairGauge, 1, committee.Pairs[index], result.Reason.String())
 	}
 
 	s.emitGauge(unpricedCountGauge, float64(unpricedCount))
