@@ -10,8 +10,12 @@ import { format2Vectors, getItem } from "./support/vectors.js";
 
 test("the bounds of the vectors have their codes", () => {
   assert.ok(format2Vectors.bounds.length > 0);
-  for (const vector of format2Vectors.bounds)
-    assert.deepEqual(encodeBounds(vector.estimate ?? "", vector), [...Buffer.from(vector.bounds, "hex")]);
+  for (const vector of format2Vectors.bounds) {
+    // An encoder replaces a code whose bound is outside the range of prices.
+    const isPresent = [vector.lower_bound, vector.upper_bound, true].map(Boolean);
+    const expectedCodes = Array.from(Buffer.from(vector.bounds, "hex"), (code, index) => (isPresent[index] ? code : 255));
+    assert.deepEqual(encodeBounds(vector.estimate ?? "", vector), expectedCodes);
+  }
 });
 
 test("every code is encoded again, across powers of ten and at the limits of prices", () => {

@@ -1,7 +1,8 @@
 import { decodeFrames } from "./decode.js";
+import { formatInteger } from "./format.js";
 
 /**
- * @import { Reveals, Round } from "./decode.js"
+ * @import { Result, Reveals, Round } from "./decode.js"
  * @typedef {object} Status
  * @property {string} state
  * @property {string} role
@@ -9,6 +10,8 @@ import { decodeFrames } from "./decode.js";
  * @property {string} [public_key]
  * @property {string} [wait_reason]
  * @property {number} [fork_round]
+ * @property {number} incarnation
+ * @property {number} [last_orphan_round]
  * @property {boolean} stale
  * @property {number} latest_round
  * @property {number} latest_timestamp_ms
@@ -26,9 +29,9 @@ import { decodeFrames } from "./decode.js";
  * @property {string} network_name
  * @typedef {{members: {name: string, public_key: string, weight: number}[], pairs: string[]}} Committee
  * @typedef {Round & {committee: Committee, reveals: Reveals | undefined, byteCount: number}} Snapshot
- * @typedef {{price: string, low: string, high: string}} Quote
- * @typedef {Pick<Round, "round" | "timestampMs" | "committeeHash" | "counted"> & {result: Quote | undefined}} Point
- * @typedef {{round: number, timestamp_ms: number, committee_hash: string, counted: string, prices: [Quote & {status: string}]}} JsonRound
+ * @typedef {{incarnation: number, previous_round: number, timestamp_ms: number}} Restart The first header after one.
+ * @typedef {Pick<Round, "round" | "timestampMs" | "committeeHash" | "counted"> & {result: Result}} Point
+ * @typedef {{round: number, timestamp_ms: number, committee_hash: string, counted: string, prices: [Result & {status: string}]}} JsonRound
  */
 
 const TIMEOUT_MS = 5000;
@@ -38,10 +41,10 @@ const LARGE_RESPONSE_TIMEOUT_MS = 20_000;
 const committees = new Map();
 
 /** The node started from a checkpoint after the requested round. */
-class PrunedError extends Error {
-  /** @param {string} message @param {number} firstRound */
-  constructor(message, firstRound) {
-    super(message);
+export class PrunedError extends Error {
+  /** @param {number} firstRound */
+  constructor(firstRound) {
+    super(`this node's history starts at round ${formatInteger(firstRound)}`);
     this.firstRound = firstRound;
   }
 }
@@ -88,8 +91,7 @@ async function fetchBody(path, signal, timeoutMs = TIMEOUT_MS) {
   if (response.ok) return body;
 
   const answer = /** @type {{error?: {code: string, message: string, next_round?: number}} | undefined} */ (parseJson(body));
-  if (answer?.error?.code === "pruned" && answer.error.next_round)
-    throw new PrunedError(answer.error.message, answer.error.next_round);
+  if (answer?.error?.code === "pruned" && answer.error.next_round) throw new PrunedError(answer.error.next_round);
   throw new Error(answer?.error?.message ?? `HTTP status ${response.status} came back`);
 }
 
@@ -102,6 +104,11 @@ async function fetchJson(path, signal, timeoutMs) {
 
 /** @param {AbortSignal} signal */
 export const fetchStatus = async (signal) => /** @type {Status} */ (await fetchJson("status", signal));
+
+/** Returns the first restart after round `round`. @param {number} round @param {AbortSignal} signal */
+export async function fetchRestartAfter(round, signal) {
+  return /** @type {{restarts: Restart[]}} */ (await fetchJson(`restarts?after=${round}`, signal)).restarts[0];
+}
 
 /** @param {string} path @param {AbortSignal} signal @returns {Promise<Snapshot>} */
 async function fetchSnapshot(path, signal, hasTranscript = false) {
@@ -123,21 +130,31 @@ async function fetchSnapshot(path, signal, hasTranscript = false) {
  */
 export const fetchRound = (round, signal) => fetchSnapshot(`rounds/${round}?`, signal);
 
-/** Returns the first published round from round `round` on. @param {number} round @param {AbortSignal} signal */
-export const fetchRoundFrom = (round, signal) => fetchSnapshot(`rounds?from=${round}&limit=1&`, signal);
+/**
+ * Returns the first certified round from round `round` on. It counts an uncertified base before that round as part of its gap.
+ * @param {number} round
+ * @param {AbortSignal} signal
+ * @returns {Promise<Snapshot>}
+ */
+export async function fetchRoundFrom(round, signal) {
+  const first = await fetchSnapshot(`rounds?from=${round}&limit=1&`, signal);
+  if (first.isCertified) return first;
+  const next = await fetchRoundFrom(first.round + 1, signal);
+  return { ...next, previousRound: first.previousRound, lastUnknownRound: Math.max(next.lastUnknownRound, first.round) };
+}
 
 /**
- * Returns round `round`, or the last one before it if it was skipped and one exists.
+ * Returns round `round`, or else the last one before it, or else the next one.
  * @param {number} round
  * @param {AbortSignal} signal
  */
 export async function fetchRoundInForce(round, signal) {
   const next = await fetchRoundFrom(round, signal);
-  return next.round > round && next.previousRound > 0 ? fetchRound(next.previousRound, signal) : next;
+  return next.round > round && next.previousRound > 0 ? fetchRoundFrom(next.previousRound, signal) : next;
 }
 
 /**
- * Returns the newest round at `timeMs`, or the first one if `timeMs` precedes it.
+ * Returns the newest round at `timeMs`, or the first one if `timeMs` precedes it. It can be an uncertified base.
  * @param {number} timeMs
  * @param {AbortSignal} signal
  */
@@ -163,14 +180,14 @@ export async function fetchPoints(pair, from, to, signal) {
   const { rounds } = /** @type {{rounds: JsonRound[]}} */ (await fetchJson(path, signal, LARGE_RESPONSE_TIMEOUT_MS));
   return rounds
     .filter(({ round, prices: [{ status }] }) => round <= to && (status === "priced" || status === "no_price"))
-    .map(({ round, timestamp_ms, committee_hash, counted, prices: [{ status, price, low, high }] }) => ({
+    .map(({ round, timestamp_ms, committee_hash, counted, prices: [result] }) => ({
       round,
       timestampMs: timestamp_ms,
       committeeHash: committee_hash,
       counted,
-      result: status === "priced" ? { price, low, high } : undefined,
+      result,
     }));
 }
 
-/** @param {Snapshot} snapshot @param {string} pair */
+/** Returns undefined if the round does not list `pair`. @param {Snapshot} snapshot @param {string} pair */
 export const findResult = (snapshot, pair) => snapshot.results[snapshot.committee.pairs.indexOf(pair)];

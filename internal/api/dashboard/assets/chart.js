@@ -1,10 +1,11 @@
 import { getElement, setText } from "./dom.js";
 import { formatDateTime, formatInteger, formatPrice } from "./format.js";
+import { getMedian, summarizeResult } from "./results.js";
 import { holdRound } from "./selection.js";
 
 /**
  * @import { Point } from "./api.js"
- * @typedef {{x: number, price: number, low: number, high: number}} Vertex
+ * @typedef {{x: number, median: number, low: number, high: number}} Vertex
  * @typedef {ReturnType<typeof computeLayout>} Layout
  */
 
@@ -30,9 +31,18 @@ function computeTicks(min, max) {
   return Array.from({ length: last - first + 1 }, (_, index) => (first + index) * step);
 }
 
+/** The band is that of the bounds, where a missing one is infinite. In format 1 it is from low to high. @param {Point} point */
+function findValues({ result }) {
+  const median = getMedian(result);
+  const [low = -Infinity, high = Infinity] = result.estimate
+    ? [result.lower_bound, result.upper_bound]
+    : [result.low, result.high];
+  return median === undefined ? undefined : { median: Number(median), low: Number(low), high: Number(high) };
+}
+
 /** @param {Point[]} points @param {Point} first @param {Point} last @param {Element} svg */
 function computeLayout(points, first, last, { clientWidth, clientHeight }) {
-  const values = points.flatMap(({ result }) => (result ? [Number(result.low), Number(result.high)] : []));
+  const values = points.flatMap((point) => Object.values(findValues(point) ?? {})).filter(Number.isFinite);
   const ticks = values.length === 0 ? [] : computeTicks(Math.min(...values), Math.max(...values));
   const minValue = ticks[0] ?? 0;
   const maxValue = ticks.at(-1) ?? 1;
@@ -43,35 +53,32 @@ function computeLayout(points, first, last, { clientWidth, clientHeight }) {
   /** @param {Point} point */
   const getX = (point) => (durationMs === 0 ? width : 3 + ((width - 3) * (point.timestampMs - first.timestampMs)) / durationMs);
   /** @param {number} value */
-  const getY = (value) => bottom - ((bottom - TOP_MARGIN) * (value - minValue)) / (maxValue - minValue);
+  const getY = (value) => bottom - (bottom - TOP_MARGIN) * Math.min(Math.max((value - minValue) / (maxValue - minValue), 0), 1);
   return { first, last, ticks, width, bottom, getX, getY };
 }
 
 /**
- * Splits the line at no_price and at skipped rounds, so that it never implies a price.
+ * Splits the line at missing rounds and wherever a firm price begins or ends, so that it never implies one.
  * @param {Point[]} points
  * @param {(point: Point) => number} getX
  */
 function splitSegments(points, getX) {
-  /** @type {Vertex[][]} */
+  /** @type {{isFirm: boolean, vertices: Vertex[]}[]} */
   const segments = [];
   for (const [index, point] of points.entries()) {
-    const { result } = point;
-    if (result === undefined) continue;
-    const previous = points[index - 1];
-    if (previous?.result === undefined || previous.round !== point.round - 1) segments.push([]);
-    segments.at(-1)?.push({ x: getX(point), price: Number(result.price), low: Number(result.low), high: Number(result.high) });
+    const values = findValues(point);
+    if (values === undefined) continue;
+    const [previous, isFirm] = [points[index - 1], point.result.price !== undefined];
+    const isContinued = previous?.round === point.round - 1 && getMedian(previous.result) && segments.at(-1)?.isFirm === isFirm;
+    if (!isContinued) segments.push({ isFirm, vertices: [] });
+    segments.at(-1)?.vertices.push({ x: getX(point), ...values });
   }
   return segments;
 }
 
 /** @param {Point} point */
-function describePoint({ round, timestampMs, result }) {
-  const value = result
-    ? `${formatPrice(result.price)} (low ${formatPrice(result.low)}, high ${formatPrice(result.high)})`
-    : "no price";
-  return `Round ${formatInteger(round)} · ${formatDateTime(timestampMs)} · ${value}`;
-}
+const describePoint = ({ round, timestampMs, result }) =>
+  `Round ${formatInteger(round)} · ${formatDateTime(timestampMs)} · ${summarizeResult(result)}`;
 
 /** The history chart of the selected pair. A pointer or the keys move a cursor, and a click, a tap or Enter holds its round. */
 export class Chart {
@@ -163,7 +170,8 @@ export class Chart {
     this.#drawPrices(layout);
     this.#drawUnpricedRounds(layout);
     this.#appendShape("line", { class: "cursor", x1: getX(cursor), x2: getX(cursor), y1: TOP_MARGIN, y2: bottom });
-    if (cursor.result) this.#appendShape("circle", { cx: getX(cursor), cy: getY(Number(cursor.result.price)), r: 4 });
+    const median = getMedian(cursor.result);
+    if (median) this.#appendShape("circle", { cx: getX(cursor), cy: getY(Number(median)), r: 4 });
   };
 
   /** @param {Layout} layout */
@@ -183,20 +191,20 @@ export class Chart {
 
   /** @param {Layout} layout */
   #drawPrices({ getX, getY }) {
-    for (const segment of splitSegments(this.#points, getX)) {
-      /** @param {"price" | "low" | "high"} field */
-      const listCoordinates = (field) => segment.map((vertex) => `${vertex.x},${getY(vertex[field])}`);
+    for (const { isFirm, vertices } of splitSegments(this.#points, getX)) {
+      /** @param {"median" | "low" | "high"} field */
+      const listCoordinates = (field) => vertices.map((vertex) => `${vertex.x},${getY(vertex[field])}`);
       const outline = [...listCoordinates("high"), ...listCoordinates("low").reverse()];
       this.#appendShape("path", { class: "band", d: `M${outline.join(" ")}Z` });
       // The zero-length ending draws a segment of one round as a dot.
-      this.#appendShape("path", { class: "median", d: `M${listCoordinates("price").join(" ")}h0` });
+      this.#appendShape("path", { class: isFirm ? "median" : "estimate", d: `M${listCoordinates("median").join(" ")}h0` });
     }
   }
 
   /** Draws full-height columns, because a mark at any one height would read as a price. @param {Layout} layout */
   #drawUnpricedRounds({ first, last, width, bottom, getX }) {
     const roundWidth = Math.max(1, width / Math.max(1, last.round - first.round));
-    for (const point of this.#points.filter(({ result }) => result === undefined)) {
+    for (const point of this.#points.filter(({ result }) => result.price === undefined)) {
       const left = Math.max(0, getX(point) - roundWidth / 2);
       const right = Math.min(width, getX(point) + roundWidth / 2);
       this.#appendShape("rect", { class: "no-price", x: left, y: TOP_MARGIN, width: right - left, height: bottom - TOP_MARGIN });

@@ -1,17 +1,25 @@
 // Decodes the API's binary frames, which are a sixth of the size of JSON and cost the node no formatting.
 
+import { decodeQuote, formatPriceCode } from "./codes.js";
+
 /**
- * @typedef {{price: string, low: string, high: string, countedWeight: number} | undefined} Result Undefined for no_price.
+ * @typedef {"price" | "low" | "high" | "estimate" | "lower_bound" | "upper_bound"} PriceField
+ * @typedef {"counted_weight" | "evidence_age_ms" | "last_priced_round"} IntegerField
+ * @typedef {{[Field in PriceField]?: string | undefined} & {[Field in IntegerField]?: number | undefined}} Amounts
+ * @typedef {Amounts & {reason?: (typeof REASONS)[number] | undefined}} Result It has the fields of the JSON API.
  * @typedef {object} Round
  * @property {number} round
  * @property {number} previousRound
+ * @property {number} lastUnknownRound A gap before this round is unknown up to that number, and skipped after it.
+ * @property {boolean} isCertified False for a restart's base without its own certificate, whose results prove nothing.
  * @property {number} timestampMs
  * @property {string} committeeHash
  * @property {number} activationRound
  * @property {string} sealed Hex bitmap.
  * @property {string} counted Hex bitmap.
  * @property {Result[]} results
- * @typedef {Map<number, Uint32Array>} Reveals The price codes of each counted member, by member index.
+ * @typedef {{codes: Uint32Array, closed: string}} Report The code of each pair's estimate, and a hex bitmap of the closed markets.
+ * @typedef {Map<number, Report>} Reveals The report of each counted member, by member index.
  */
 
 const HASH_SIZE = 32;
@@ -19,6 +27,11 @@ const COMMIT_SIZE = 106;
 const SIGNATURE_SIZE = 48;
 const FRAME_ROUND = 1;
 const FRAME_TRANSCRIPT = 2;
+const BOUNDS_SIZE = 3;
+const CERTIFICATE_RESTART = 4;
+const STATUS_PRICED = 128;
+/** In the order of their status codes, from 1. */
+const REASONS = /** @type {const} */ (["market_closed", "no_sources", "too_uncertain", "too_few_reveals"]);
 
 class Reader {
   #view;
@@ -45,35 +58,49 @@ class Reader {
     return Array.from({ length: byteCount }, () => this.readU8().toString(16).padStart(2, "0")).join("");
   }
 
-  /** @param {number} expectedKind @returns {boolean} Whether the frame has a payload. */
+  /** @param {number} expectedKind @returns {number} The format version of the payload, or 0 if it is empty. */
   readFrameHeader(expectedKind) {
     const kind = this.readU8();
     if (kind !== expectedKind) throw new Error(`frame kind is ${kind}, expected ${expectedKind}`);
-    if (this.readU32() === 0) return false;
+    if (this.readU32() === 0) return 0;
     const version = this.readU16();
-    if (version !== 1) throw new Error(`format version is ${version}, expected 1`);
-    return true;
+    if (version !== 1 && version !== 2) throw new Error(`format version is ${version}, expected 1 or 2`);
+    return version;
   }
 }
 
-/** @param {number} code A non-zero price code. @returns {string} Its exact decimal text. */
-export function formatPriceCode(code) {
-  const digits = String(10_000_000 + ((code - 1) % 90_000_000));
-  const integerLength = Math.floor((code - 1) / 90_000_000) - 17;
-  const integer = integerLength > 0 ? digits.slice(0, integerLength).padEnd(integerLength, "0") : "0";
-  const fraction = ("0".repeat(Math.max(0, -integerLength)) + digits.slice(Math.max(0, integerLength))).replace(/0+$/, "");
-  return fraction === "" ? integer : `${integer}.${fraction}`;
-}
-
 /** @param {string} bitmap Hex. @param {number} index */
-export function hasMember(bitmap, index) {
+export function hasIndex(bitmap, index) {
   const offset = 2 * (index >> 3);
   return ((parseInt(bitmap.slice(offset, offset + 2), 16) >> (index % 8)) & 1) === 1;
 }
 
+/** @param {Reader} reader @returns {Result} */
+function readDetails(reader) {
+  return { low: formatPriceCode(reader.readU32()), high: formatPriceCode(reader.readU32()), counted_weight: reader.readU64() };
+}
+
+/** @param {Reader} reader @returns {Result} */
+function readFormat1Result(reader) {
+  const code = reader.readU32();
+  const details = readDetails(reader);
+  return code === 0 ? {} : { price: formatPriceCode(code), ...details };
+}
+
+/** @param {Reader} reader @returns {Result} */
+function readResult(reader) {
+  const code = reader.readU32();
+  const boundsCodes = /** @type {const} */ ([reader.readU8(), reader.readU8(), reader.readU8()]);
+  const quote = code === 0 ? undefined : decodeQuote(code, ...boundsCodes);
+  const status = reader.readU8();
+  if (status === STATUS_PRICED) return { ...quote, price: quote?.estimate, ...readDetails(reader) };
+  reader.skipBytes(8); // low, high
+  return { ...quote, reason: REASONS[status - 1], last_priced_round: reader.readU64() || undefined };
+}
+
 /** @param {Reader} reader @returns {Round} */
 function readRound(reader) {
-  reader.readFrameHeader(FRAME_ROUND);
+  const isFormat1 = reader.readFrameHeader(FRAME_ROUND) === 1;
   reader.skipBytes(HASH_SIZE + 8); // network_id, height
   const round = reader.readU64();
   const previousRound = reader.readU64();
@@ -86,24 +113,35 @@ function readRound(reader) {
   const sealed = reader.readHex(reader.readU16());
   const counted = reader.readHex(reader.readU16());
   reader.skipBytes(reader.readU16()); // suspected
-  reader.skipBytes(HASH_SIZE + 1 + 4 + SIGNATURE_SIZE); // results_root, and the certificate up to its signers
-  reader.skipBytes(reader.readU16());
+  reader.skipBytes(HASH_SIZE); // results_root
+  const lastUnknownRound = isFormat1 ? 0 : Math.max(0, reader.readU64() - 1); // incarnation
+  reader.skipBytes(isFormat1 ? 0 : 8 + HASH_SIZE); // previous_timestamp_ms, history_root
 
-  const results = Array.from({ length: reader.readU16() }, () => {
-    const price = reader.readU32();
-    const low = reader.readU32();
-    const high = reader.readU32();
-    const countedWeight = reader.readU64();
-    if (price === 0) return undefined;
-    return { price: formatPriceCode(price), low: formatPriceCode(low), high: formatPriceCode(high), countedWeight };
-  });
-  return { round, previousRound, timestampMs, committeeHash, activationRound, sealed, counted, results };
+  const isCertified = reader.readU8() !== CERTIFICATE_RESTART;
+  reader.skipBytes(4 + SIGNATURE_SIZE); // view, signature
+  reader.skipBytes(reader.readU16() + (isCertified ? 0 : 8)); // signers, incarnation
+
+  const results = Array.from({ length: reader.readU16() }, () => (isFormat1 ? readFormat1Result : readResult)(reader));
+  if (!isFormat1) reader.skipBytes(reader.readU16() * HASH_SIZE); // history_frontier
+  return {
+    round,
+    previousRound,
+    lastUnknownRound,
+    isCertified,
+    timestampMs,
+    committeeHash,
+    activationRound,
+    sealed,
+    counted,
+    results,
+  };
 }
 
 /** @param {Reader} reader @returns {Reveals | undefined} Undefined if the node lacks the transcript. */
 function readReveals(reader) {
-  if (!reader.readFrameHeader(FRAME_TRANSCRIPT)) return undefined;
-  reader.skipBytes(8 + HASH_SIZE + 8); // The seal's height, parent_hash and round
+  const version = reader.readFrameHeader(FRAME_TRANSCRIPT);
+  if (version === 0) return undefined;
+  reader.skipBytes(8 + (version === 1 ? HASH_SIZE : 8) + 8); // The seal's height, parent_hash or incarnation, and round
   reader.skipBytes(reader.readU16() * COMMIT_SIZE);
   /** @type {Reveals} */
   const reveals = new Map();
@@ -111,7 +149,9 @@ function readReveals(reader) {
     const memberIndex = reader.readU16();
     reader.skipBytes(HASH_SIZE + 8); // salt, sampled_at_ms
     reader.skipBytes(reader.readU16() * HASH_SIZE); // approvals
-    reveals.set(memberIndex, Uint32Array.from({ length: reader.readU16() }, reader.readU32));
+    const codes = Uint32Array.from({ length: reader.readU16() }, reader.readU32);
+    reader.skipBytes(version === 1 ? 0 : codes.length * BOUNDS_SIZE);
+    reveals.set(memberIndex, { codes, closed: reader.readHex(version === 1 ? 0 : Math.ceil(codes.length / 8)) });
   }
   return reveals;
 }

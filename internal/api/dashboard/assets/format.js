@@ -28,8 +28,8 @@ export function formatChange(ratio) {
 }
 
 /** Formats the ratio of two prices in basis points, or as `formatChange` does from 10% on. @param {number} ratio */
-export const formatDeviation = (ratio) =>
-  Math.abs(ratio - 1) < 0.1 ? `${formatSigned(10_000 * (ratio - 1), 1)} bps` : formatChange(ratio);
+export const formatDeviation = (ratio, fractionDigits = 1) =>
+  Math.abs(ratio - 1) < 0.1 ? `${formatSigned(10_000 * (ratio - 1), fractionDigits)} bps` : formatChange(ratio);
 
 /** Keeps the milliseconds: without them, the time of a round would open the round before it. @param {number} timestampMs */
 export const formatDateTime = (timestampMs) =>

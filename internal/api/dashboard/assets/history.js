@@ -1,5 +1,6 @@
 import { fetchFromStoredRound, fetchPoints, fetchRoundInForce, findResult } from "./api.js";
 import { computeRatio } from "./format.js";
+import { getMedian } from "./results.js";
 
 /**
  * @import { Point, Snapshot } from "./api.js"
@@ -45,9 +46,9 @@ export async function fetchHistory(pair, { from, to }, previous, latest, signal)
   const fetchMissing = async (first) => (first <= lastMissing ? fetchPoints(pair, first, lastMissing, signal) : []);
   points.push(...(await fetchFromStoredRound(firstMissing, fetchMissing)));
 
-  const { round, timestampMs, committeeHash, counted, committee } = latest;
-  if (round >= firstMissing && round <= to && committee.pairs.includes(pair))
-    points.push({ round, timestampMs, committeeHash, counted, result: findResult(latest, pair) });
+  const { round, timestampMs, committeeHash, counted } = latest;
+  const result = findResult(latest, pair);
+  if (round >= firstMissing && round <= to && result) points.push({ round, timestampMs, committeeHash, counted, result });
   return { pair, from, to, points };
 }
 
@@ -65,11 +66,11 @@ export async function fetchChangeBase(snapshot, roundCount, known, signal) {
 
 /** @param {Snapshot} snapshot @param {Snapshot} base @returns {Changes} */
 export function computeChanges(snapshot, base) {
-  const basePrices = new Map(base.committee.pairs.map((pair, index) => [pair, base.results[index]?.price]));
+  const basePrices = new Map(base.committee.pairs.map((pair, index) => [pair, getMedian(base.results[index])]));
   /** @type {Changes["ratios"]} */
   const ratios = new Map();
   for (const [index, pair] of snapshot.committee.pairs.entries()) {
-    const price = snapshot.results[index]?.price;
+    const price = getMedian(snapshot.results[index]);
     const basePrice = basePrices.get(pair);
     if (price !== undefined && basePrice !== undefined) ratios.set(pair, computeRatio(price, basePrice));
   }

@@ -1,5 +1,5 @@
-import { fetchRoundAtTime, fetchRoundFrom } from "./api.js";
-import { assessHealth } from "./health.js";
+import { assessHealth, isStaleAt } from "./health.js";
+import { fetchHeldRound } from "./held-round.js";
 import { RoundNavigation } from "./navigation.js";
 import { NodeState, POLL_INTERVAL_MS } from "./node-state.js";
 import { Panels } from "./panels.js";
@@ -8,7 +8,8 @@ import { readSelection } from "./selection.js";
 import { renderHealth, renderIdentity } from "./summary.js";
 
 /**
- * @import { Snapshot, Status } from "./api.js"
+ * @import { Snapshot } from "./api.js"
+ * @import { HeldRound } from "./held-round.js"
  * @import { Target } from "./target.js"
  */
 
@@ -16,7 +17,7 @@ import { renderHealth, renderIdentity } from "./summary.js";
 const MAX_POLL_GAP_MS = 3000;
 
 const node = new NodeState(updatePage);
-/** @type {Resource<Snapshot>} */
+/** @type {Resource<HeldRound>} */
 const held = new Resource(updatePage);
 const navigation = new RoundNavigation();
 const panels = new Panels(node, updatePage);
@@ -25,6 +26,8 @@ let shown;
 /** @type {string | undefined} */
 let networkId;
 let hasSeenFork = false;
+/** Changes whenever a restart may have dropped a loaded round. */
+let restartKey = "";
 let pollTimeMs = Date.now();
 
 /** @param {Target | undefined} target @returns {Snapshot | undefined} The selected round, once it has loaded. */
@@ -34,22 +37,18 @@ function refreshSelectedRound(target) {
     return node.latest.value;
   }
 
-  if ("round" in target) {
-    held.refresh(`round ${target.round}`, "", (signal) => fetchRoundFrom(target.round, signal));
-  } else {
-    // The round at a time is final only once a later round exists.
-    const isFinal = target.timeMs < (node.status.value?.latest_timestamp_ms ?? 0);
-    const version = isFinal ? "" : (node.latest.value?.round ?? 0);
-    held.refresh(`time ${target.timeMs}`, version, (signal) => fetchRoundAtTime(target.timeMs, signal));
-  }
+  const status = node.status.value;
+  // The round at a time is final only once a later round exists.
+  const isFinal = "round" in target || target.timeMs < (status?.latest_timestamp_ms ?? 0);
+  const version = isFinal ? "" : (node.latest.value?.round ?? 0);
+  held.refresh(JSON.stringify(target), version, (signal) => fetchHeldRound(target, status, signal));
   return held.value;
 }
 
-/** @param {Target | undefined} target @param {Snapshot | undefined} snapshot @param {Status | undefined} status */
-function isStaleAtTarget(target, snapshot, status) {
-  if (target === undefined || "round" in target || snapshot === undefined || status === undefined) return false;
-  const quoteTimeMs = Math.min(snapshot.timestampMs, status.genesis_time_ms + snapshot.round * status.period_ms);
-  return target.timeMs - quoteTimeMs > 2 * status.period_ms + status.max_clock_skew_ms;
+function resetPastRounds() {
+  node.reveals.reset();
+  held.reset();
+  panels.resetPastRounds();
 }
 
 /** Requests what the selection lacks, and renders what has arrived. */
@@ -60,15 +59,22 @@ function updatePage() {
     hasSeenFork ||= Boolean(status.fork_round);
     // After a fork, any loaded round may be of the abandoned branch.
     if (networkId !== status.network_id || (hasSeenFork && !status.fork_round)) location.reload();
+    const newRestartKey = `${status.incarnation} ${status.last_orphan_round ?? 0}`;
+    if (restartKey !== "" && restartKey !== newRestartKey) {
+      node.latest.reset();
+      resetPastRounds();
+    }
+    restartKey = newRestartKey;
     node.refreshRound();
     renderIdentity(status);
   }
 
   const nowMs = status?.time_ms ?? Date.now();
   const selection = readSelection(nowMs);
-  const isHeld = selection.target !== undefined;
-  const snapshot = refreshSelectedRound(selection.target);
-  const isStale = isStaleAtTarget(selection.target, snapshot, status);
+  const { target } = selection;
+  const isHeld = target !== undefined;
+  const snapshot = refreshSelectedRound(target);
+  const isStale = Boolean(isHeld && "timeMs" in target && snapshot && status && isStaleAt(snapshot, target.timeMs, status));
   navigation.render({
     ...selection,
     snapshot,
@@ -98,10 +104,8 @@ function pollStatus() {
 
   if (Date.now() - pollTimeMs > MAX_POLL_GAP_MS) {
     node.status.reset();
-    node.reveals.reset();
     // The node may have changed branches meanwhile.
-    held.reset();
-    panels.resetPastRounds();
+    resetPastRounds();
   }
   pollTimeMs = Date.now();
   node.pollStatus();

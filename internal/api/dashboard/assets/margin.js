@@ -1,4 +1,4 @@
-import { hasMember } from "./decode.js";
+import { hasIndex } from "./decode.js";
 
 /** @import { Snapshot, Status } from "./api.js" */
 
@@ -9,10 +9,13 @@ const computeQuorum = (totalWeight) => Number((2n * BigInt(totalWeight)) / 3n) +
 export const sumWeights = (members) => members.reduce((sum, member) => sum + member.weight, 0);
 
 /** @param {Snapshot} snapshot */
-export const listCountedMembers = ({ committee, counted }) => committee.members.filter((_, index) => hasMember(counted, index));
+export const listCountedMembers = ({ committee, counted }) => committee.members.filter((_, index) => hasIndex(counted, index));
+
+/** A pair without a firm price has the weight Infinity, so that it hides no other pair's margin. @param {Snapshot} snapshot */
+const listPricedWeights = ({ results }) => results.map((result) => result.counted_weight ?? Infinity);
 
 /**
- * Returns the least weight that prices a pair without the disconnected members.
+ * Returns the least weight behind a firm price without the disconnected members, and at most that of the counted ones.
  * @param {Snapshot} snapshot
  * @param {string[]} missingNames
  * @param {Snapshot | undefined} revealed
@@ -21,24 +24,24 @@ export const listCountedMembers = ({ committee, counted }) => committee.members.
 function computeRemainingWeight(snapshot, missingNames, revealed, quorum) {
   const countedMembers = listCountedMembers(snapshot);
   const lostMembers = countedMembers.filter(({ name }) => missingNames.includes(name));
-  const weights = snapshot.results.map((result) => result?.countedWeight ?? 0);
+  const connectedWeight = sumWeights(countedMembers) - sumWeights(lostMembers);
+  const weights = listPricedWeights(snapshot);
   const reveals = revealed?.round === snapshot.round ? revealed.reveals : undefined;
   if (reveals !== undefined) {
-    const reports = lostMembers.map((member) => ({ ...member, codes: reveals.get(snapshot.committee.members.indexOf(member)) }));
-    return Math.min(
-      ...weights.map((weight, index) => weight && weight - sumWeights(reports.filter(({ codes }) => codes?.[index]))),
-    );
+    const reports = lostMembers.map((member) => ({ ...member, ...reveals.get(snapshot.committee.members.indexOf(member)) }));
+    const remainingWeights = weights.map((weight, index) => weight - sumWeights(reports.filter(({ codes }) => codes?.[index])));
+    return Math.min(connectedWeight, ...remainingWeights);
   }
 
   // Without the reveals, each of them may have priced the weakest pair or not. Only a certain loss of the quorum is reported.
-  const leastWeight = Math.min(...weights);
+  const leastWeight = Math.min(sumWeights(countedMembers), ...weights);
   const lowerBound = leastWeight - sumWeights(lostMembers);
-  const upperBound = Math.min(leastWeight, sumWeights(countedMembers) - sumWeights(lostMembers));
+  const upperBound = Math.min(leastWeight, connectedWeight);
   return Math.max(lowerBound, Math.min(upperBound, quorum));
 }
 
 /**
- * Finds the weight that can fail before a pair loses its price. The counted members' weight would overstate it,
+ * Finds the weight that can fail before a priced pair loses its quorum. The counted members' weight would overstate it,
  * because a member whose sources are broken is counted and abstains.
  * @param {Snapshot} snapshot
  * @param {Status | undefined} status Given for the latest round, to subtract the members that have disconnected since.
@@ -50,10 +53,9 @@ export function assessMargin(snapshot, status, revealed) {
   const quorum = computeQuorum(totalWeight);
   const missingNames = status?.missing_members ?? [];
 
-  const weights = snapshot.results.map((result) => result?.countedWeight ?? 0);
-  const leastWeight = Math.min(...weights);
+  const weights = listPricedWeights(snapshot);
+  const leastWeight = Math.min(sumWeights(listCountedMembers(snapshot)), ...weights);
   const weakestPairs = pairs.filter((_, index) => weights[index] === leastWeight);
-  const unpricedPairs = leastWeight === 0 ? weakestPairs : [];
 
   const remainingWeight = computeRemainingWeight(snapshot, missingNames, revealed, quorum);
   // After a handover the status describes the next committee, which can have less to spare than this round's.
@@ -61,8 +63,17 @@ export function assessMargin(snapshot, status, revealed) {
   const spareWeight = Math.min(remainingWeight - quorum, connectedSpareWeight);
 
   const isLow = spareWeight < Math.max(totalWeight / 10, ...members.map((member) => member.weight));
-  const isBad = unpricedPairs.length > 0 ? unpricedPairs.length > pairs.length / 10 : spareWeight < 0;
   /** @type {"good" | "warning" | "bad"} */
-  const severity = isBad ? "bad" : isLow ? "warning" : "good";
-  return { totalWeight, quorum, leastWeight, remainingWeight, spareWeight, weakestPairs, unpricedPairs, missingNames, severity };
+  const severity = spareWeight < 0 ? "bad" : isLow ? "warning" : "good";
+  return { totalWeight, quorum, leastWeight, remainingWeight, spareWeight, weakestPairs, missingNames, severity };
+}
+
+/** A closed market is expected, so it is not among the `failedPairs`. @param {Snapshot} snapshot */
+export function assessCoverage({ committee, results }) {
+  const unpricedPairs = results.flatMap((result, index) =>
+    result.price ? [] : { ...result, pair: committee.pairs[index] ?? "" },
+  );
+  const failedPairs = unpricedPairs.filter(({ reason }) => reason !== "market_closed");
+  const severity = failedPairs.length > results.length / 10 ? "bad" : "warning";
+  return /** @type {const} */ ({ unpricedPairs, failedPairs, severity });
 }

@@ -1,7 +1,9 @@
-import { formatPriceCode, hasMember } from "./decode.js";
+import { formatPriceCode } from "./codes.js";
+import { hasIndex } from "./decode.js";
 import { getElement, setCell, setText } from "./dom.js";
 import { computeRatio, formatDeviation, formatInteger, formatPrice } from "./format.js";
 import { MAX_DEVIATION } from "./report.js";
+import { getMedian } from "./results.js";
 
 /**
  * @import { Point, Snapshot } from "./api.js"
@@ -11,11 +13,11 @@ import { MAX_DEVIATION } from "./report.js";
 /** The bars' full scale stays between this and MAX_DEVIATION, so that noise looks small and one outlier hides nothing. */
 const MIN_SCALE = 0.001;
 
-/** @param {Snapshot} snapshot @param {number} memberIndex */
-function describeMissingPrice({ sealed, counted, reveals }, memberIndex) {
-  if (!hasMember(sealed, memberIndex)) return "No commit";
-  if (!hasMember(counted, memberIndex)) return "No reveal";
-  return reveals === undefined ? "…" : "Abstained";
+/** @param {Snapshot} snapshot @param {number} memberIndex @param {boolean} isClosed */
+function describeMissingPrice({ sealed, counted, reveals }, memberIndex, isClosed) {
+  if (!hasIndex(sealed, memberIndex)) return "No commit";
+  if (!hasIndex(counted, memberIndex)) return "No reveal";
+  return reveals === undefined ? "…" : isClosed ? "Market closed" : "Abstained";
 }
 
 /** @param {HTMLElement} cell @param {number} fraction From -1 to 1; beyond that it is clamped. */
@@ -34,17 +36,19 @@ function renderBar(cell, fraction) {
  * @param {Connections} connections
  */
 function listEntries(snapshot, pairIndex, { ownKey, missingNames }) {
-  const median = snapshot.results[pairIndex]?.price;
+  const median = getMedian(snapshot.results[pairIndex]);
   const entries = snapshot.committee.members.map((member, index) => {
-    const code = snapshot.reveals?.get(index)?.[pairIndex];
+    const report = snapshot.reveals?.get(index);
+    const code = report?.codes[pairIndex];
+    const isClosed = hasIndex(report?.closed ?? "", pairIndex);
     const price = code ? formatPriceCode(code) : undefined;
     const ratio = price && median ? computeRatio(price, median) : undefined;
     const isMissing = missingNames.includes(member.name);
-    const lacksPrice = code === 0 || !hasMember(snapshot.counted, index);
+    const lacksPrice = code === 0 || !hasIndex(snapshot.counted, index);
     const isOutlier = Math.abs((ratio ?? 1) - 1) > MAX_DEVIATION;
     const isOwn = member.public_key === ownKey;
     const rank = [isOwn, isMissing, isOutlier, lacksPrice, true].indexOf(true);
-    return { ...member, index, price, ratio, isOwn, isMissing, lacksPrice, isOutlier, rank };
+    return { ...member, index, price, ratio, isOwn, isMissing, lacksPrice, isClosed, isOutlier, rank };
   });
   return entries.sort((left, right) => left.rank - right.rank);
 }
@@ -56,14 +60,15 @@ function listEntries(snapshot, pairIndex, { ownKey, missingNames }) {
  * @param {Point[]} points
  * @param {number} scale
  */
-function updateRow(row, { name, weight, index, price, ratio, isOwn, isMissing, lacksPrice, isOutlier }, snapshot, points, scale) {
-  const countedRoundCount = points.filter((point) => hasMember(point.counted, index)).length;
+function updateRow(row, entry, snapshot, points, scale) {
+  const { name, weight, index, price, ratio, isOwn, isMissing, lacksPrice, isClosed, isOutlier } = entry;
+  const countedRoundCount = points.filter((point) => hasIndex(point.counted, index)).length;
   row.ariaCurrent = String(isOwn);
   setCell(row, 0, name);
   setCell(row, 1, formatInteger(weight), "optional muted");
   setCell(row, 2, points.length === 0 ? "" : `${Math.floor((100 * countedRoundCount) / points.length)}%`, "optional muted");
 
-  const reveal = price ? formatPrice(price) : describeMissingPrice(snapshot, index);
+  const reveal = price ? formatPrice(price) : describeMissingPrice(snapshot, index, isClosed);
   const revealCell = setCell(row, 3, reveal, lacksPrice ? "warning" : isMissing ? "muted" : "");
   revealCell.title = price ?? "";
 
@@ -81,12 +86,13 @@ function updateRow(row, { name, weight, index, price, ratio, isOwn, isMissing, l
  */
 export function renderMembers(snapshot, pair, history, connections) {
   const pairIndex = snapshot.committee.pairs.indexOf(pair);
-  const median = snapshot.results[pairIndex]?.price;
+  const median = getMedian(snapshot.results[pairIndex]);
   const outcome = pairIndex < 0 ? "not listed" : median === undefined ? "no price" : `median ${formatPrice(median)}`;
   const allEntries = pairIndex < 0 ? [] : listEntries(snapshot, pairIndex, connections);
   const query = getElement("member-search", HTMLInputElement).value.trim().toLowerCase();
   const entries = allEntries.filter(({ name }) => name.toLowerCase().includes(query));
   const matches = query === "" ? "" : ` · ${entries.length} of ${allEntries.length} members`;
+  setText("reveal-heading", `Reveals for ${pair}`);
   setText("reveal-detail", `Round ${formatInteger(snapshot.round)} · ${outcome}${matches}`);
   setText("member-message", allEntries.length > 0 && entries.length === 0 ? "No member matches." : "");
 

@@ -4,12 +4,12 @@ import { holdRound, updateSelection } from "./selection.js";
 import { parseTarget } from "./target.js";
 
 /**
- * @import { Snapshot } from "./api.js"
+ * @import { HeldRound } from "./held-round.js"
  * @import { Target } from "./target.js"
  * @typedef {object} NavigationState
  * @property {Target | undefined} [target] Undefined while the page is live.
  * @property {string} [invalidText] The fragment's target, if it is neither a round nor a time.
- * @property {Snapshot | undefined} [snapshot] The round of `target`, or the latest one, once it has loaded.
+ * @property {HeldRound | undefined} [snapshot] The round of `target`, or the latest one, once it has loaded.
  * @property {string} [problem] Why `snapshot` has not loaded.
  * @property {boolean} [isStale] Whether `snapshot` was stale at the time of `target`.
  * @property {number} latestRound
@@ -23,7 +23,10 @@ function describeTarget({ target, snapshot, problem, latestRound, isStale }) {
   if (snapshot === undefined) return problem ? `${name} did not load: ${problem}.` : `${name} is loading.`;
 
   const shown = `round ${formatInteger(snapshot.round)}`;
-  if ("round" in target) return snapshot.round === target.round ? `Holding ${shown}.` : `${name} was skipped. Holding ${shown}.`;
+  if (snapshot.absence === "pruned")
+    return `${name} precedes this node's history. Holding its first, ${shown} of ${formatDateTime(snapshot.timestampMs)}.`;
+  if (snapshot.absence === "unknown") return `${name} is unknown: a restart may have lost it. Holding the next, ${shown}.`;
+  if ("round" in target) return snapshot.absence ? `${name} was skipped. Holding ${shown}.` : `Holding ${shown}.`;
 
   const time = formatDateTime(target.timeMs);
   if (snapshot.timestampMs > target.timeMs) return `No round precedes ${time}. Holding the first, ${shown}.`;

@@ -1,7 +1,7 @@
-import { fetchReveals, fetchRound, fetchStatus } from "./api.js";
+import { fetchRestartAfter, fetchReveals, fetchRound, fetchStatus } from "./api.js";
 import { Resource } from "./resource.js";
 
-/** @import { Snapshot, Status } from "./api.js" */
+/** @import { Restart, Snapshot, Status } from "./api.js" */
 
 // Polling takes none of a validator's few subscriber slots, and a hidden tab sends no request.
 export const POLL_INTERVAL_MS = 1000;
@@ -16,12 +16,15 @@ export class NodeState {
   latest;
   /** @type {Resource<Snapshot>} */
   reveals;
+  /** The restart that dropped the last orphan. @type {Resource<Restart | undefined>} */
+  truncation;
 
   /** @param {() => void} onChange */
   constructor(onChange) {
     this.status = new Resource(onChange, POLL_INTERVAL_MS / 2);
     this.latest = new Resource(onChange, POLL_INTERVAL_MS / 2);
     this.reveals = new Resource(onChange);
+    this.truncation = new Resource(onChange);
   }
 
   /** The latest round, unless the node has moved on, as after a gap between polls, or has lost it. */
@@ -44,6 +47,10 @@ export class NodeState {
     }
     if (!round) return;
 
+    const lostRound = this.status.value?.last_orphan_round;
+    // The node names the restart only once a round follows it.
+    const version = this.truncation.value ? "" : round;
+    if (lostRound) this.truncation.refresh(String(lostRound), version, (signal) => fetchRestartAfter(lostRound, signal));
     this.latest.refresh("", round, (signal) => fetchRound(round, signal));
     this.reveals.refresh("", round, async (signal) => {
       const snapshot = await fetchReveals(round, signal);

@@ -6,6 +6,7 @@ import { computeChanges, fetchChangeBase, fetchHistory, selectRange } from "./hi
 import { renderMembers } from "./members.js";
 import { PriceTable } from "./prices.js";
 import { Resource } from "./resource.js";
+import { describeResult } from "./results.js";
 import { isValidPair, resolvePair, updateSelection } from "./selection.js";
 import { renderSummary } from "./summary.js";
 
@@ -44,6 +45,8 @@ export class Panels {
   #history;
   /** @type {ChartRange | undefined} */
   #chartRange;
+  /** The pair of a fragment that names none. It stays while it is listed, because a handover can reorder the pairs. */
+  #defaultPair = "BTC-USD";
 
   /** @param {NodeState} node @param {() => void} onChange */
   constructor(node, onChange) {
@@ -90,7 +93,7 @@ export class Panels {
   render(shown, selection) {
     const isHeld = selection.target !== undefined;
     const status = this.#node.status.currentValue;
-    const pair = resolvePair(selection.pairText, shown.committee.pairs);
+    const pair = this.#selectPair(shown, selection);
     renderSummary(shown, status, isHeld, this.#node.reveals.value);
     const base = this.#changeBase.currentValue;
     this.#priceTable.render(shown, base && computeChanges(shown, base), pair, selection);
@@ -99,8 +102,9 @@ export class Panels {
     const result = findResult(shown, pair);
     const points = this.#history.value?.pair === pair ? this.#history.value.points : [];
     setText("pair-name", pair);
-    if (result) setText("pair-price", formatPrice(result.price), "figure");
-    else setText("pair-price", shown.committee.pairs.includes(pair) ? "No price" : "Not listed", "figure warning");
+    if (result?.price) setText("pair-price", formatPrice(result.price), "figure");
+    else setText("pair-price", result ? "No price" : "Not listed", "figure warning");
+    setText("pair-detail", result ? describeResult(result) : "");
     this.#chart.render(points, shown.round);
     setFailureNote("history-note", "History", this.#history.problem);
 
@@ -108,6 +112,12 @@ export class Panels {
     const missingNames = isHeld ? [] : (status?.missing_members ?? []);
     renderMembers(reveals.currentValue ?? shown, pair, points, { ownKey: status?.public_key, missingNames });
     setFailureNote("reveal-note", "Reveals", reveals.problem);
+  }
+
+  /** @param {Snapshot} shown @param {Selection} selection */
+  #selectPair({ committee: { pairs } }, { pairText }) {
+    if (!pairs.includes(this.#defaultPair)) this.#defaultPair = pairs[0] ?? "";
+    return resolvePair(pairText, pairs) || this.#defaultPair;
   }
 
   /** @param {Snapshot} shown @param {Selection} selection */
@@ -121,7 +131,7 @@ export class Panels {
     // A range that was chosen without the latest round is not centered.
     this.#chartRange = latest && range;
 
-    const pair = resolvePair(selection.pairText, shown.committee.pairs);
+    const pair = this.#selectPair(shown, selection);
     const previous = history.value;
     const isOutsideChart = previous && (shown.round < previous.from || (heldRound ?? 0) > previous.to);
     if (isOutsideChart || !isValidPair(pair)) history.reset();

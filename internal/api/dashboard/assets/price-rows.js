@@ -1,13 +1,15 @@
 import { getElement, setCell } from "./dom.js";
-import { formatChange, formatDeviation, formatPrice } from "./format.js";
+import { formatChange, formatDeviation } from "./format.js";
+import { describeResult, formatBoundRatio, formatEvidenceAge, formatPriceCell } from "./results.js";
 import { updateSelection } from "./selection.js";
 
 /**
+ * @import { Result } from "./decode.js"
  * @typedef {object} PriceEntry
  * @property {string} pair
- * @property {boolean} isListed
- * @property {string | undefined} [price]
+ * @property {Result} [result] Absent if the pair is not listed.
  * @property {number | undefined} [change] The ratio to the price at the start of the window.
+ * @property {number | undefined} [bounds] The ratio between the estimate and its farther bound.
  * @property {number | undefined} [spread] The ratio of high to low.
  */
 
@@ -41,14 +43,16 @@ function createRow(pair) {
 }
 
 /** @param {HTMLTableRowElement} row @param {PriceEntry} entry */
-function updateRow(row, { isListed, price, change, spread }) {
-  const priceText = price ? formatPrice(price) : isListed ? "No price" : "Not listed";
-  const priceCell = setCell(row, 1, priceText, price ? "" : "warning");
-  priceCell.title = price ?? "";
+function updateRow(row, { result, change, bounds, spread }) {
+  const priceCell = setCell(row, 1, formatPriceCell(result), result?.price ? "" : "warning");
+  priceCell.title = result?.price ?? describeResult(result ?? {});
 
   const changeClass = change === undefined || change === 1 ? "muted" : change > 1 ? "good" : "bad";
   setCell(row, 2, change ? formatChange(change) : "", changeClass);
-  setCell(row, 3, spread ? formatDeviation(spread).replace("+", "") : "", "muted");
+  const quoteClass = result?.price ? "muted" : "warning";
+  setCell(row, 3, bounds ? formatBoundRatio(bounds) : "", quoteClass);
+  setCell(row, 4, result?.estimate ? formatEvidenceAge(result) : "", `optional ${quoteClass}`);
+  setCell(row, 5, spread ? formatDeviation(spread).replace("+", "") : "", "optional muted");
 }
 
 /** The body of the price table. A row keeps its pair for life, and all rows are one stop of the Tab key. */

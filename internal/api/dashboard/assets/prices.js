@@ -1,7 +1,8 @@
 import { getElement, setText } from "./dom.js";
 import { computeRatio, formatDateTime, formatInteger } from "./format.js";
 import { openPair, PriceRows } from "./price-rows.js";
-import { compactPair, updateSelection } from "./selection.js";
+import { computeBoundRatio } from "./results.js";
+import { compactPair, rankMatch, updateSelection } from "./selection.js";
 
 /**
  * @import { Snapshot } from "./api.js"
@@ -19,10 +20,9 @@ const computeMagnitude = (ratio) => (ratio === undefined ? -1 : Math.abs(Math.lo
 /** @param {Snapshot} snapshot @param {Changes | undefined} changes @returns {PriceEntry[]} */
 function listEntries({ committee, results }, changes) {
   return committee.pairs.map((pair, index) => {
-    const result = results[index];
-    if (result === undefined) return { pair, isListed: true };
-    const spread = computeRatio(result.high, result.low);
-    return { pair, isListed: true, price: result.price, change: changes?.ratios.get(pair), spread };
+    const result = results[index] ?? {};
+    const spread = result.high && result.low ? computeRatio(result.high, result.low) : undefined;
+    return { pair, result, change: changes?.ratios.get(pair), bounds: computeBoundRatio(result), spread };
   });
 }
 
@@ -74,7 +74,7 @@ export class PriceTable {
     this.#pageIndex = Math.min(this.#pageIndex, lastPageIndex);
     const start = this.#pageIndex * PAGE_SIZE;
     const entriesByPair = new Map(entries.map((entry) => [entry.pair, entry]));
-    const page = pairs.slice(start, start + PAGE_SIZE).map((pair) => entriesByPair.get(pair) ?? { pair, isListed: false });
+    const page = pairs.slice(start, start + PAGE_SIZE).map((pair) => entriesByPair.get(pair) ?? { pair });
     this.#rows.render(page, selectedPair);
 
     const range = `${formatInteger(start + 1)}–${formatInteger(start + page.length)} of ${formatInteger(pairs.length)}`;
@@ -91,18 +91,22 @@ export class PriceTable {
       event.preventDefault();
       this.#rows.focusRow(0);
     } else if (event.key === "Enter") {
-      const { pairs } = this.#order;
-      const pair = pairs.find((match) => compactPair(match) === compactPair(this.#search.value)) ?? pairs[0];
+      const [pair] = this.#order.pairs.toSorted((left, right) => this.#rankPair(left) - this.#rankPair(right));
       if (pair !== undefined) openPair(pair);
     }
   };
 
+  /** All pairs rank equally without a search. @param {string} pair */
+  #rankPair = (pair) => rankMatch(pair, compactPair(this.#search.value));
+
   /** @param {PriceEntry[]} entries @param {string} sortKey */
   #listMatches(entries, sortKey) {
-    const query = compactPair(this.#search.value);
     const isUnpricedOnly = this.#unpricedOnly.checked;
-    const matches = entries.filter(({ pair, price }) => compactPair(pair).includes(query) && !(isUnpricedOnly && price));
-    if (sortKey === "change" || sortKey === "spread")
+    const matches = entries
+      .map((entry) => ({ ...entry, rank: this.#rankPair(entry.pair) }))
+      .filter(({ rank, result }) => rank >= 0 && !(isUnpricedOnly && result?.price))
+      .sort((left, right) => left.rank - right.rank);
+    if (sortKey === "change" || sortKey === "bounds" || sortKey === "spread")
       matches.sort((left, right) => computeMagnitude(right[sortKey]) - computeMagnitude(left[sortKey]));
     return matches.map(({ pair }) => pair);
   }

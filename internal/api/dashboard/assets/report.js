@@ -1,8 +1,11 @@
-import { formatPriceCode, hasMember } from "./decode.js";
+import { formatPriceCode } from "./codes.js";
+import { hasIndex } from "./decode.js";
 import { computeRatio, formatDeviation, formatInteger, formatNames } from "./format.js";
+import { getMedian } from "./results.js";
 
 /**
  * @import { Snapshot, Status } from "./api.js"
+ * @import { Report } from "./decode.js"
  * @import { Alert } from "./health.js"
  * @import { Resource } from "./resource.js"
  * @typedef {{alerts: Alert[], confirmation?: string}} Verdict It has neither while the reveals load.
@@ -14,9 +17,9 @@ export const MAX_DEVIATION = 0.01;
 /** @param {Snapshot} snapshot @param {string | undefined} key */
 const findMemberIndex = (snapshot, key) => snapshot.committee.members.findIndex((member) => member.public_key === key);
 
-/** @param {string} name @param {Snapshot} snapshot @param {Uint32Array} codes @returns {Alert | undefined} */
-function checkAbstentions(name, { committee }, codes) {
-  const pairs = committee.pairs.filter((_, index) => codes[index] === 0);
+/** @param {string} name @param {Snapshot} snapshot @param {Report} report @returns {Alert | undefined} */
+function checkAbstentions(name, { committee }, { codes, closed }) {
+  const pairs = committee.pairs.filter((_, index) => codes[index] === 0 && !hasIndex(closed, index));
   if (pairs.length === 0) return undefined;
 
   const label = "Abstaining";
@@ -26,17 +29,19 @@ function checkAbstentions(name, { committee }, codes) {
   return { severity: "warning", label, title, detail: `Check its sources for ${formatNames(pairs)}.` };
 }
 
-/** @param {string} name @param {Snapshot} snapshot @param {Uint32Array} codes @returns {Alert | undefined} */
-function checkDeviations(name, { committee, results }, codes) {
+/** @param {string} name @param {Snapshot} snapshot @param {Report} report @returns {Alert | undefined} */
+function checkDeviations(name, { committee, results }, { codes }) {
   const outliers = committee.pairs.flatMap((pair, index) => {
     const code = codes[index];
-    const result = results[index];
-    if (!code || result === undefined) return [];
+    const result = results[index] ?? {};
+    const median = getMedian(result);
+    if (!code || median === undefined) return [];
 
     const price = formatPriceCode(code);
-    const ratio = computeRatio(price, result.price);
-    // Between low and high, the committee disagrees, and not this member alone.
-    const isInSpread = Number(price) >= Number(result.low) && Number(price) <= Number(result.high);
+    const ratio = computeRatio(price, median);
+    // Within this range the committee disagrees, and not this member alone.
+    const { low = result.lower_bound ?? 0, high = result.upper_bound ?? Infinity } = result;
+    const isInSpread = Number(price) >= Number(low) && Number(price) <= Number(high);
     return Math.abs(ratio - 1) > MAX_DEVIATION && !isInSpread ? `${pair} (${formatDeviation(ratio)})` : [];
   });
   if (outliers.length === 0) return undefined;
@@ -49,9 +54,9 @@ function checkDeviations(name, { committee, results }, codes) {
 function checkCounted(name, snapshot, index) {
   const alert = { label: "Not counted", title: `${name} is not counted.` };
   if (index < 0) return { ...alert, severity: "warning", detail: "It is not a member of the committee." };
-  if (hasMember(snapshot.counted, index)) return undefined;
+  if (hasIndex(snapshot.counted, index)) return undefined;
 
-  const missingPart = hasMember(snapshot.sealed, index) ? "reveal" : "commit";
+  const missingPart = hasIndex(snapshot.sealed, index) ? "reveal" : "commit";
   return { ...alert, severity: "bad", detail: `Round ${formatInteger(snapshot.round)} lacks its ${missingPart}.` };
 }
 
@@ -74,9 +79,12 @@ export function judgeOwnReport(
     return { alerts: [{ severity: "warning", label: "Report unknown", title, detail: `The reveals did not load: ${problem}.` }] };
   }
 
-  const codes = revealed?.reveals?.get(findMemberIndex(revealed, key));
-  if (revealed === undefined || codes === undefined) return { alerts: [] };
-  const alerts = [checkAbstentions(name, revealed, codes), checkDeviations(name, revealed, codes)].filter((alert) => !!alert);
+  const report = revealed?.reveals?.get(findMemberIndex(revealed, key));
+  if (revealed === undefined || report === undefined) return { alerts: [] };
+  const alerts = [checkAbstentions(name, revealed, report), checkDeviations(name, revealed, report)].filter((alert) => !!alert);
   if (alerts.length > 0) return { alerts };
-  return { alerts, confirmation: `${name} is counted, and priced every pair in round ${formatInteger(revealed.round)}.` };
+  return {
+    alerts,
+    confirmation: `${name} is counted, and reported every open market in round ${formatInteger(revealed.round)}.`,
+  };
 }

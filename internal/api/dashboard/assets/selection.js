@@ -59,9 +59,19 @@ export function resolvePair(text, pairs) {
     .trim()
     .toUpperCase()
     .replace(/[\s/_:-]+/g, "-");
-  if (name === "") return pairs[0] ?? "";
   const matches = name.includes("-") ? [] : pairs.filter((pair) => compactPair(pair) === name);
   return matches.length === 1 ? (matches[0] ?? name) : name;
+}
+
+/**
+ * Returns the rank of `pair` in a search for the compact `query`, from 0 for the best match, or -1 if it does not match.
+ * @param {string} pair
+ * @param {string} query
+ */
+export function rankMatch(pair, query) {
+  const [base = "", quote] = pair.split("-");
+  const name = compactPair(pair);
+  return [name === query, base === query, quote === query, base.startsWith(query), name.includes(query)].indexOf(true);
 }
 
 /** @param {string} pair */

@@ -1,6 +1,7 @@
 import { appendElement, getElement, setText, updateText } from "./dom.js";
 import { formatDateTime, formatDuration, formatInteger, formatSigned } from "./format.js";
-import { assessMargin, listCountedMembers, sumWeights } from "./margin.js";
+import { assessCoverage, assessMargin, listCountedMembers, sumWeights } from "./margin.js";
+import { groupByReason } from "./results.js";
 
 /**
  * @import { Snapshot, Status } from "./api.js"
@@ -31,12 +32,24 @@ export function renderIdentity({ member_name, role, state, network_name, period_
   setText("network", `${network_name} · ${period_ms / 1000} s rounds${role === "gateway" ? "" : ` · ${state}`}`);
 }
 
-/** @param {ReturnType<typeof assessMargin>} margin */
-function renderMargin({ totalWeight, quorum, remainingWeight, spareWeight, missingNames, severity }) {
+/** @param {Snapshot} snapshot @returns {number} The number of firm prices. */
+function renderCoverage(snapshot) {
+  const { unpricedPairs, failedPairs, severity } = assessCoverage(snapshot);
+  const pricedCount = snapshot.results.length - unpricedPairs.length;
+  const share = `${formatInteger(pricedCount)} / ${formatInteger(snapshot.results.length)}`;
+  setText("priced", share, failedPairs.length > 0 ? `figure ${severity}` : "figure");
+  const counts = groupByReason(unpricedPairs).map(([label, { length }]) => `${label}: ${formatInteger(length)}`);
+  setText("priced-detail", counts.join(" · ") || "Every pair has a firm price");
+  return pricedCount;
+}
+
+/** @param {ReturnType<typeof assessMargin>} margin @param {boolean} hasPrice */
+function renderMargin({ totalWeight, quorum, remainingWeight, missingNames, ...margin }, hasPrice) {
+  const { spareWeight, severity } = hasPrice ? margin : { spareWeight: -quorum, severity: "bad" };
   setText("margin", spareWeight < 0 ? "None" : `${formatSigned((100 * spareWeight) / totalWeight, 1)}%`, `figure ${severity}`);
   const weight = remainingWeight < quorum ? "below" : `weight ${formatInteger(remainingWeight)},`;
-  const connections = missingNames.length > 0 ? ` · ${formatInteger(missingNames.length)} not connected` : "";
-  setText("margin-detail", `Weakest pair: ${weight} quorum ${formatInteger(quorum)}${connections}`);
+  const detail = hasPrice ? `Weakest price: ${weight} quorum ${formatInteger(quorum)}` : "No pair has a firm price";
+  setText("margin-detail", detail + (missingNames.length > 0 ? ` · ${formatInteger(missingNames.length)} not connected` : ""));
 
   const bar = getElement("margin-bar", HTMLElement);
   bar.className = severity;
@@ -45,24 +58,20 @@ function renderMargin({ totalWeight, quorum, remainingWeight, spareWeight, missi
 
 /** @param {Snapshot} snapshot @param {Status | undefined} status @param {boolean} isHeld @param {Snapshot | undefined} revealed */
 export function renderSummary(snapshot, status, isHeld, revealed) {
-  const { round, timestampMs, results, activationRound, committee } = snapshot;
+  const { round, timestampMs, activationRound, committee } = snapshot;
   const margin = assessMargin(snapshot, isHeld ? undefined : status, revealed);
-  const { totalWeight, unpricedPairs, severity } = margin;
   setText("round-age", status ? `${formatDuration(status.time_ms - timestampMs)} ago` : "");
   setText("round", formatInteger(round));
   setText("round-detail", formatDateTime(timestampMs));
 
-  const unpricedCount = unpricedPairs.length;
-  const pricedShare = `${formatInteger(results.length - unpricedCount)} / ${formatInteger(results.length)}`;
-  setText("priced", pricedShare, unpricedCount > 0 ? `figure ${severity}` : "figure");
-  setText("priced-detail", unpricedCount > 0 ? `${formatInteger(unpricedCount)} with no price` : "Every pair has a price");
+  const pricedCount = renderCoverage(snapshot);
 
   const countedMembers = listCountedMembers(snapshot);
-  const countedShare = ((100 * sumWeights(countedMembers)) / totalWeight).toFixed(1);
+  const countedShare = ((100 * sumWeights(countedMembers)) / margin.totalWeight).toFixed(1);
   const change = activationRound > 0 ? ` · new committee at ${formatInteger(activationRound)}` : "";
   setText("participation", `${formatInteger(countedMembers.length)} / ${formatInteger(committee.members.length)}`);
   setText("participation-detail", `${countedShare}% of the weight${change}`);
 
   setText("margin-heading", isHeld ? `Spare weight in round ${formatInteger(round)}` : "Spare weight");
-  renderMargin(margin);
+  renderMargin(margin, pricedCount > 0);
 }

@@ -24,6 +24,18 @@ test("the chart and the changes start at a node's first round", async (context) 
   await page.locator("#chart[aria-valuemin='1320'][aria-valuemax='1325']").waitFor({ state: "attached" });
 });
 
+test("a pruned round or time opens the node's first round, and names it", async (context) => {
+  const refusal = JSON.stringify({ error: { code: "pruned", message: "pruned", next_round: 1320 } });
+  for (const fragment of ["#?round=20", "#?time=2027-01-08T00:10:00Z"]) {
+    const network = new MockNetwork();
+    network.intercept = ({ searchParams: query }, response) =>
+      (query.has("from_ms") || Number(query.get("from") ?? Infinity) < 1320) && Boolean(response.writeHead(410).end(refusal));
+    const page = await network.openPage(context, browser, fragment);
+    const expectedNote = "precedes this node's history. Holding its first, round 1,320 of 2027-01-08 11:00:00 UTC.";
+    await waitForText(page, "#navigation-note", expectedNote);
+  }
+});
+
 test("a chart is never shown under another pair's name", async (context) => {
   const network = new MockNetwork();
   const page = await network.openPage(context, browser, "#ETH-USD?round=30");

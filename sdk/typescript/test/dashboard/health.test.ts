@@ -66,6 +66,72 @@ test("one unpriced pair of many is named", async (context) => {
   await waitForText(page, "#health", "Unpriced pairs");
 });
 
+test("an unpriced pair hides neither the spare weight nor the risk of the others", async (context) => {
+  const network = new MockNetwork();
+  network.pairs = Array.from({ length: 40 }, (_, index) => `T${index}-USD`);
+  network.getReport = (_, pair) => (pair === "T7-USD" ? undefined : "1");
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#margin.good", "+30.0%");
+
+  network.status = { connected_weight: 7, missing_members: network.names.slice(7) };
+  await waitForText(page, "#banner .warning", /No weight is spare.*validator-7, validator-8, validator-9/);
+  network.uncountedIndexes = [7, 8, 9];
+  network.latestRound++;
+  await waitForText(page, "#banner .warning", "weight 7 priced 39 of 40 pairs.");
+  await waitForText(page, "#margin.warning", /^0\.0%/);
+  await waitForText(page, "#health", "At risk");
+  await waitForText(page, "#banner .warning", "No price for 1 of 40 pairs. No sources: T7-USD.");
+
+  // A crash can leave no firm price at all.
+  network.getBounds = () => [150, 150, 1];
+  network.latestRound++;
+  await waitForText(page, "#banner .warning", /No weight is spare.*weight 7 was counted/);
+  await waitForText(page, "#margin-detail", "No pair has a firm price");
+});
+
+test("a closed market raises no alert", async (context) => {
+  const network = new MockNetwork();
+  network.status = { role: "validator", state: "active", member_name: "validator-2" };
+  network.closedPairs = ["EUR-USD"];
+  const page = await network.openPage(context, browser, "#EUR-USD");
+  await waitForText(page, "#health.good", "Live");
+  await waitForText(page, "#priced-detail", "Market closed: 1");
+  await waitForText(page, "#member-rows tr", "Market closed");
+  assert.equal(await page.innerText("#banner"), "");
+});
+
+test("a node that has just started does not call a recent round stale", async (context) => {
+  const network = new MockNetwork();
+  network.status = { state: "syncing", stale: true, wait_reason: "this gateway has just started" };
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#round-age", "1 s ago");
+  await waitForText(page, "body.outdated #health.warning", "Syncing");
+  const expectedText = "This node may not have the latest round yet. Cause: this gateway has just started.";
+  assert.equal(await page.innerText("#banner"), expectedText);
+
+  network.status.time_ms = network.getTimeMs(1328);
+  await waitForText(page, "#banner .bad", "Prices are stale");
+});
+
+test("a validator that waits names the cause, and keeps showing current prices", async (context) => {
+  const network = new MockNetwork();
+  network.status = { role: "validator", state: "active", member_name: "validator-2", wait_reason: "it is fenced" };
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "body:not(.outdated) #banner .warning", "This node is waiting. Cause: it is fenced.");
+  await waitForText(page, "#health.warning", "Waiting");
+  network.status.wait_reason = undefined;
+  await waitForText(page, "#health.good", "Live");
+});
+
+test("a fork is the only alert for a recent round, and marks the prices as outdated", async (context) => {
+  const network = new MockNetwork();
+  network.status = { fork_round: 1300, stale: true };
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#round", "1,325");
+  await waitForText(page, "body.outdated #health.bad", "Fork");
+  assert.deepEqual(await page.locator("#banner strong").allInnerTexts(), ["The chain has forked at round 1,300."]);
+});
+
 test("a validator's page has its name, and says why it is not counted", async (context) => {
   const network = new MockNetwork();
   network.status = { role: "validator", state: "active", member_name: "validator-2" };
@@ -127,13 +193,14 @@ test("a validator's page confirms a healthy report, warns of a deviating one, an
   network.status = { role: "validator", state: "active", member_name: "validator-7" };
   network.getReport = () => "100";
   const page = await network.openPage(context, browser);
-  await waitForText(page, "#own-report", "validator-7 is counted, and priced every pair in round 1,325.");
+  await waitForText(page, "#own-report", "validator-7 is counted, and reported every open market in round 1,325.");
   await waitForText(page, "#member-rows tr:first-child[aria-current=true]", "validator-7");
   await waitForText(page, "#health.good", "Live");
 
   network.getReport = (_, pair, memberIndex) => (memberIndex === 7 && pair === "SOL-USD" ? "105" : "100");
   network.latestRound++;
   await waitForText(page, "#banner .warning", /far from the median on 1 of 4 pairs.*SOL-USD \(\+500\.0 bps\)/);
+  await waitForText(page, "#health.warning", "Deviating");
   assert.equal(await page.innerText("#own-report"), "");
 
   network.intercept = ({ searchParams }, response) => searchParams.has("transcripts") && sendError(response, 503, "overloaded");

@@ -209,7 +209,7 @@ for (const [name, options] of Object.entries({ phone: PHONE, tablet: { viewport:
     const page = await network.openPage(context, browser, "", options);
     await waitForText(page, "#member-rows tr:nth-child(2)", /node-59.*1e\+17×1e\+26/);
     await waitForText(page, "#price-rows tr", /SHIB-BTC8\.8418143e-10/);
-    assert.equal(await page.locator("#price-rows td:visible").count(), 8);
+    assert.equal(await page.locator("#price-rows td:visible").count(), name === "desktop" ? 12 : 8);
     const overflowingCount = await page
       .locator("html, .scroller, td:first-child")
       .evaluateAll((elements) => elements.filter((element) => element.scrollWidth > element.clientWidth).length);

@@ -1,17 +1,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { launchBrowser, PHONE, waitForText } from "../support/browser.js";
+import { launchBrowser, PHONE, readRows, waitForText } from "../support/browser.js";
 import { MockNetwork } from "./mock-network.js";
 
 const browser = await launchBrowser();
 const FIRST_ROW = "#price-rows tr:first-child";
 
-/** Pair `T<round % 150>-USD` has the widest spread, so each round changes the first row. */
+/** Pair `T<round % 150>-USD` has the widest bounds, so each round changes the first row. */
 function createShiftingNetwork(): MockNetwork {
   const network = new MockNetwork();
   network.pairs = Array.from({ length: 150 }, (_, index) => `T${index}-USD`);
-  network.getReport = (round, pair, memberIndex) => String(pair === `T${round % 150}-USD` ? 100 + memberIndex : 100);
+  network.getBounds = (round, pair) => [0, pair === `T${round % 150}-USD` ? 40 : 0, 0];
   return network;
 }
 
@@ -41,18 +41,18 @@ const inputMethods: Record<string, (page: Page) => Promise<() => Promise<void>>>
 for (const [name, aimAtFirstRow] of Object.entries(inputMethods)) {
   test(`a new round does not change the pair that the user aims at: ${name}`, async (context) => {
     const network = createShiftingNetwork();
-    const page = await network.openPage(context, browser, "#?sort=spread", name === "touch" ? PHONE : {});
+    const page = await network.openPage(context, browser, "#?sort=bounds", name === "touch" ? PHONE : {});
     await waitForText(page, FIRST_ROW, "T125-USD");
     await waitForText(page, "#chart-readout", "Round 1,325");
     const selectRow = await aimAtFirstRow(page);
 
     network.latestRound++;
     await waitForText(page, "#page-range", "order paused");
-    await waitForText(page, FIRST_ROW, /T125-USD.*[^\d]0\.0 bps/);
+    await waitForText(page, FIRST_ROW, /T125-USD.*±0 bps/);
     await selectRow();
     await waitForText(page, "#pair-name", "T125-USD");
 
-    await page.getByRole("button", { name: "Spread" }).click();
+    await page.getByRole("button", { name: "Bounds" }).click();
     await waitForText(page, FIRST_ROW, "T126-USD");
   });
 }
@@ -78,7 +78,7 @@ test("an alert that appears or ends does not move the row under the pointer", as
 
 test("the order follows the rounds while the user aims at no row", async (context) => {
   const network = createShiftingNetwork();
-  const page = await network.openPage(context, browser, "#?sort=spread");
+  const page = await network.openPage(context, browser, "#?sort=bounds");
   await waitForText(page, FIRST_ROW, "T125-USD");
   network.latestRound++;
   await waitForText(page, FIRST_ROW, "T126-USD");
@@ -94,16 +94,70 @@ test("a search without a match says so in its table", async (context) => {
   await waitForText(page, "#members .scroller", "No member matches.");
 });
 
-test("Enter in the search opens the exact match, or else the first", async (context) => {
-  const network = new MockNetwork();
-  network.pairs = ["BTC-USD", "STETH-USD", "ETH-USD"];
-  const page = await network.openPage(context, browser);
-  await waitForText(page, "#health", "Live");
-  for (const [text, pair] of Object.entries({ eth: "STETH-USD", "eth/usd": "ETH-USD" })) {
-    await page.fill("#search", text);
-    await page.keyboard.press("Enter");
-    await waitForText(page, "#pair-name", new RegExp(`^${pair}$`));
+test("an exact symbol ranks first in a search, and Enter opens it under any order", async (context) => {
+  for (const fragment of ["", "#?sort=bounds"]) {
+    const network = new MockNetwork();
+    network.pairs = ["BTC-USD", "BTC-USDT", "MEBUN-IDR", "STETH-USD", "USD-TRY", "UNIX-USD", "UNI-USD", "USDT-USD", "ETH-USD"];
+    const page = await network.openPage(context, browser, fragment);
+    await waitForText(page, "#health", "Live");
+    for (const [text, expectedPairs] of Object.entries({
+      usdt: ["USDT-USD", "BTC-USDT", "USD-TRY"],
+      uni: ["UNI-USD", "UNIX-USD", "MEBUN-IDR"],
+      "eth/usd": ["ETH-USD", "STETH-USD"],
+    })) {
+      await page.fill("#search", text);
+      assert.deepEqual(await page.locator("#price-rows button").allInnerTexts(), expectedPairs);
+      await page.keyboard.press("Enter");
+      await waitForText(page, "#pair-name", new RegExp(`^${String(expectedPairs[0])}$`));
+      await waitForText(page, "#reveal-heading", `Reveals for ${String(expectedPairs[0])}`);
+    }
   }
+});
+
+test("a page without a fragment keeps its pair when a handover reorders the pairs", async (context) => {
+  for (const pair of ["BTC-USD", "SOL-USD"]) {
+    const network = new MockNetwork();
+    network.pairs = [pair, "ETH-USD"];
+    const page = await network.openPage(context, browser);
+    await waitForText(page, "#pair-name", pair);
+    Object.assign(network, { pairs: ["AAVE-USD", "ETH-USD", pair], committeeHash: "01".repeat(32), latestRound: 1326 });
+    await waitForText(page, FIRST_ROW, "AAVE-USD");
+    assert.equal(await page.innerText("#pair-name"), pair);
+  }
+});
+
+test("each result shows its estimate, bounds, evidence age and reason", async (context) => {
+  const network = new MockNetwork();
+  network.pairs = ["BTC-USD", "ETH-USD", "SOL-USD", "EUR-USD", "XRP-USD"];
+  network.closedPairs = ["EUR-USD"];
+  network.getReport = (_, pair) => (pair === "XRP-USD" ? undefined : "100");
+  network.getBounds = (round, pair) =>
+    pair === "SOL-USD" ? [10, 255, 255] : pair === "ETH-USD" && round > 1320 ? [150, 100, 121] : [50, 50, 3];
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#change-detail", "round 1,205");
+  assert.deepEqual(await readRows(page, "#price-rows tr"), [
+    ["BTC-USD", "100", "0.000%", "±50 bps", "3 s", "0.0 bps"],
+    ["ETH-USD", "≈ 100", "0.000%", "±200 bps", "2 min", ""],
+    ["SOL-USD", "≈ 100", "0.000%", "None", "Unknown", ""],
+    ["EUR-USD", "Market closed", "", "", "", ""],
+    ["XRP-USD", "No sources", "", "", "", ""],
+  ]);
+  await waitForText(page, "#priced-detail", "Market closed: 1 · No sources: 1 · Too uncertain: 2");
+  await waitForText(page, "#banner", "No price for 3 of 5 pairs. No sources: XRP-USD. Too uncertain: ETH-USD, SOL-USD.");
+
+  for (const [pair, price, detail] of [
+    ["BTC-USD", "100", "Bounds 99.502487 to 100.5 · evidence age 3 s"],
+    ["EUR-USD", "No price", "Market closed · last priced in round 1,000"],
+    ["SOL-USD", "No price", "Too uncertain · estimate 100 · lower bound 99.900099, no upper bound · evidence age unknown"],
+    ["ETH-USD", "No price", "Too uncertain · estimate 100 · bounds 98.039215 to 101 · evidence age 2 min"],
+  ] as const) {
+    await page.evaluate(`location.hash = "${pair}"`);
+    await waitForText(page, "#pair-detail", detail);
+    assert.equal(await page.innerText("#pair-price"), price);
+  }
+  await waitForText(page, "#chart-readout", "≈ 100 (bounds 98.039215 to 101)");
+  const counts = await Promise.all(["median", "estimate", "no-price"].map((name) => page.locator(`#chart .${name}`).count()));
+  assert.deepEqual(counts, [1, 1, 5]);
 });
 
 test("the rows are one Tab stop, and the arrow keys keep the focused row below the headings", async (context) => {
@@ -121,6 +175,6 @@ test("the rows are one Tab stop, and the arrow keys keep the focused row below t
   }
 
   await page.focus("#search");
-  for (let count = 0; count < 9; count++) await page.keyboard.press("Tab");
+  for (let count = 0; count < 10; count++) await page.keyboard.press("Tab");
   assert.equal(await page.locator(":focus").getAttribute("id"), "chart");
 });

@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { formatPrice } from "../../../../internal/api/dashboard/assets/format.js";
+import { describeResult, formatPriceCell } from "../../../../internal/api/dashboard/assets/results.js";
 import type { Round } from "../../src/chain/schema.js";
 import { launchBrowser, readRows, waitForText } from "../support/browser.js";
 import { startDevnet } from "../support/devnet.js";
+import { getItem } from "../support/vectors.js";
 
 test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context) => {
   const devnet = await startDevnet(context, "--validators 4 --pairs 400 --epoch-rounds 4 --period 1s");
@@ -76,8 +77,9 @@ test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context
   await context.test("a new pair without a source shows no price", async () => {
     await devnet.approveChange("--add-pair", "UNSOURCED-USD");
     await page.check("#unpriced-only");
-    await page.locator("#price-rows tr", { hasText: /UNSOURCED-USD\s*No price/ }).click();
+    await page.locator("#price-rows tr", { hasText: /UNSOURCED-USD\s*No sources/ }).click();
     await waitForText(page, "#pair-price", "No price");
+    await waitForText(page, "#pair-detail", "No sources · never priced since its listing");
     await waitForText(page, "#member-rows", "Abstained");
     assert.equal(await page.locator("#chart .median").count(), 0);
     await waitForText(page, "#banner", /No price for 1 of 401 pairs.*UNSOURCED-USD/);
@@ -110,14 +112,15 @@ test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context
       const priceRows = await readRows(page, "#price-rows tr");
       assert.deepEqual(
         priceRows.map((row) => row.slice(0, 2)),
-        round.prices.slice(0, 100).map(({ pair, price }) => [pair, price ? formatPrice(price).replaceAll(",", "") : "No price"]),
+        round.prices.slice(0, 100).map((result) => [result.pair, formatPriceCell(result).replaceAll(",", "")]),
       );
+      const pairIndex = round.prices.findIndex(({ pair }) => pair === "BTC-USD");
+      assert.equal(await page.innerText("#pair-detail"), describeResult(getItem(round.prices, pairIndex)));
       await waitForText(page, "#reveal-detail", `Round ${round.round} `);
       const { reveals } = (await (await fetch(`${gateway.api_url}/v1/rounds/${round.round}/reveals`)).json()) as {
         reveals: { member_index: number; prices: (string | null)[] }[];
       };
       const memberRows = await readRows(page, "#member-rows tr");
-      const pairIndex = round.prices.findIndex(({ pair }) => pair === "BTC-USD");
       assert.ok(reveals.length > 0);
       for (const { member_index, prices } of reveals) {
         assert.equal(memberRows.find(([name]) => name === `validator-${member_index}`)?.[3], prices[pairIndex] ?? "Abstained");

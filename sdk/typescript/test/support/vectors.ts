@@ -36,7 +36,7 @@ interface Vectors {
     paths: string[][];
     encoding: string;
     transcript_encoding: string;
-    transcript: { reveals: { member_index: number; prices: (string | null)[] }[] };
+    transcript: { reveals: { member_index: number; prices: (string | null)[]; closed?: string }[] };
   })[];
   invalid_rounds: (VectorRound & { index: number; error: string })[];
 }
