@@ -143,3 +143,14 @@ test("a read after a halt shares no earlier stale answer", async (context) => {
   await assert.rejects(client.getLatestRound(), { code: "stale" });
   assert.equal((await laterRead)?.round, 8);
 });
+
+test("a lagging endpoint does not keep a past round of a retired committee from its proof", async (context) => {
+  const lagging = await startMockNode(context, validChain.slice(0, 1));
+  // The lagging endpoint knows the handover, and answers the hedged request for the latest round first.
+  const mixed = await startMockNode(context, validChain, {
+    selectBackend: ({ pathname }) => (pathname.includes("handovers") ? validChain : validChain.slice(0, 1)),
+  });
+  const current = await startMockNode(context, validChain, { delayMs: 300 });
+  const { client } = createClient([current, mixed, lagging], { hedgeDelayMs: 100, requestTimeoutMs: 60_000 });
+  assert.equal((await client.getPriceAt("BTC-USD", 3)).value, "3");
+});

@@ -72,7 +72,7 @@ export class Verifier {
     this.certificates.checkNetwork(header);
     // Its committee may have retired since, and then only a later header proves it.
     if (header.round > trust.newestRound && (!trust.isFresh(header) || isUncertified(header)))
-      await this.#refreshCheckpoint(source);
+      await this.#refreshCheckpoint(source, header.round + Number(isUncertified(header)));
     if (!isUncertified(header)) return this.verifyHeader(header, source);
     if (header.round > trust.newestRound)
       throw new UnavailableError(`no certified round follows the restart from round ${header.round}`);
@@ -106,7 +106,7 @@ export class Verifier {
 
   /** Calls `fetchRounds` with the parameters that attach the proof of the last round, which saves `verifyPastHeader` a request. */
   async fetchWithProof<Answer extends RangeAnswer>(source: Source, fetchRounds: (query: Query) => Promise<Answer>) {
-    if (this.trust.isStale && !this.trust.anchor.hasHistoryRoot) await this.#refreshCheckpoint(source);
+    if (this.trust.isStale && !this.trust.anchor.hasHistoryRoot) await this.#refreshCheckpoint(source, 0);
     const { anchor } = this.trust;
     const answer = await fetchRounds(anchor.hasHistoryRoot && anchor.treeSize > 0 ? { tree_size: anchor.treeSize } : {});
     const last = answer.rounds.at(-1);
@@ -140,8 +140,12 @@ export class Verifier {
     this.trust.checkNotForked();
   }
 
-  async #refreshCheckpoint(source: Source): Promise<void> {
-    await requestFromAny(this.endpointSet, source, (anySource) => this.#readLatestHeader(anySource)).catch(ignoreEndpointError);
+  /** An endpoint whose latest round is below `minRound` does not end the requests to the others. */
+  async #refreshCheckpoint(source: Source, minRound: number): Promise<void> {
+    await requestFromAny(this.endpointSet, source, async (anySource) => {
+      const { round } = await this.#readLatestHeader(anySource);
+      if (round < minRound) throw new UnavailableError(`latest round ${round} is below round ${minRound}`);
+    }).catch(ignoreEndpointError);
   }
 
   /** Returns the endpoint's latest header, verified. */
