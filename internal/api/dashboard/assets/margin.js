@@ -68,12 +68,17 @@ export function assessMargin(snapshot, status, revealed) {
   return { totalWeight, quorum, leastWeight, remainingWeight, spareWeight, weakestPairs, missingNames, severity };
 }
 
-/** A closed market is expected, so it is not among the `failedPairs`. @param {Snapshot} snapshot */
+/**
+ * A healthy network has closed markets, and a few thin pairs whose bounds exceed their tolerance. The `failedPairs` have no closed
+ * market, and have those thin pairs only if over a tenth of all pairs lack a firm price.
+ * @param {Snapshot} snapshot
+ */
 export function assessCoverage({ committee, results }) {
   const unpricedPairs = results.flatMap((result, index) =>
     result.price ? [] : { ...result, pair: committee.pairs[index] ?? "" },
   );
-  const failedPairs = unpricedPairs.filter(({ reason }) => reason !== "market_closed");
-  const severity = failedPairs.length > results.length / 10 ? "bad" : "warning";
-  return /** @type {const} */ ({ unpricedPairs, failedPairs, severity });
+  const openPairs = unpricedPairs.filter(({ reason }) => reason !== "market_closed");
+  const isWidespread = openPairs.length > results.length / 10;
+  const failedPairs = openPairs.filter(({ lower_bound, upper_bound }) => isWidespread || !lower_bound || !upper_bound);
+  return /** @type {const} */ ({ unpricedPairs, failedPairs, severity: isWidespread ? "bad" : "warning" });
 }

@@ -57,7 +57,8 @@ function describeBounds({ lower_bound: lower, upper_bound: upper }) {
 /** Returns the price or estimate with its range, or the reason why there is none. @param {Result} result */
 export function summarizeResult(result) {
   const { price, estimate, low, high } = result;
-  if (estimate) return `${price ? "" : "≈ "}${formatPrice(estimate)} (${describeBounds(result)})`;
+  const ratio = computeBoundRatio(result);
+  if (estimate && ratio) return `${formatPriceCell(result)} ${ratio === Infinity ? "unbounded" : formatBoundRatio(ratio)}`;
   if (price && low && high) return `${formatPrice(price)} (low ${formatPrice(low)}, high ${formatPrice(high)})`;
   return formatReason(result).toLowerCase();
 }

@@ -89,15 +89,21 @@ test("an unpriced pair hides neither the spare weight nor the risk of the others
   await waitForText(page, "#margin-detail", "No pair has a firm price");
 });
 
-test("a closed market raises no alert", async (context) => {
+test("a closed market and a few wide bounds raise no alert", async (context) => {
   const network = new MockNetwork();
+  network.pairs.push(...Array.from({ length: 36 }, (_, index) => `T${index}-USD`));
+  network.getBounds = (_, pair) => [2, pair === "T7-USD" ? 51 : 2, 1];
   network.status = { role: "validator", state: "active", member_name: "validator-2" };
   network.closedPairs = ["EUR-USD"];
   const page = await network.openPage(context, browser, "#EUR-USD");
   await waitForText(page, "#health.good", "Live");
-  await waitForText(page, "#priced-detail", "Market closed: 1");
+  await waitForText(page, "#priced-detail", "Market closed: 1 · Too uncertain: 1");
   await waitForText(page, "#member-rows tr", "Market closed");
   assert.equal(await page.innerText("#banner"), "");
+
+  network.getBounds = (_, pair) => [2, pair === "T7-USD" ? 255 : 2, 1];
+  network.latestRound++;
+  await waitForText(page, "#banner .warning", "No price for 1 of 40 pairs. Too uncertain: T7-USD.");
 });
 
 test("a node that has just started does not call a recent round stale", async (context) => {

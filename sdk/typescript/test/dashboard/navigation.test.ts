@@ -150,7 +150,9 @@ test("the keyboard reaches every round of the chart, and sorts and selects pairs
 test("a tap holds a round of the chart, and the buttons step from it", async (context) => {
   const page = await new MockNetwork().openPage(context, browser, "", PHONE);
   await page.locator("#chart[aria-valuemin='1266']").waitFor();
-  await page.tap("#chart", { position: { x: 3, y: 80 } });
+  // The tap lands on the line, whose first point is at its bottom left.
+  const line = (await page.locator("#chart .median").boundingBox()) ?? assert.fail("the chart has no line");
+  await page.touchscreen.tap(line.x + 1, line.y + line.height - 1);
   await waitForText(page, "#reveal-detail", "Round 1,266 ");
   await page.tap("#next-round");
   await waitForText(page, "#reveal-detail", "Round 1,267 ");

@@ -155,7 +155,7 @@ test("each result shows its estimate, bounds, evidence age and reason", async (c
     await waitForText(page, "#pair-detail", detail);
     assert.equal(await page.innerText("#pair-price"), price);
   }
-  await waitForText(page, "#chart-readout", "≈ 100 (bounds 98.039215 to 101)");
+  await waitForText(page, "#chart-readout", "≈ 100 ±200 bps");
   const counts = await Promise.all(["median", "estimate", "no-price"].map((name) => page.locator(`#chart .${name}`).count()));
   assert.deepEqual(counts, [1, 1, 5]);
 });

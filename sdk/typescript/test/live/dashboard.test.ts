@@ -82,7 +82,7 @@ test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context
     await waitForText(page, "#pair-detail", "No sources · never priced since its listing");
     await waitForText(page, "#member-rows", "Abstained");
     assert.equal(await page.locator("#chart .median").count(), 0);
-    await waitForText(page, "#banner", /No price for 1 of 401 pairs.*UNSOURCED-USD/);
+    await waitForText(page, "#banner", /No price for \d+ of 401 pairs\. No sources: UNSOURCED-USD\./);
     await devnet.approveChange("--remove-pair", "UNSOURCED-USD");
     await waitForText(page, "#pair-price", "Not listed");
     await waitForText(page, "#health", "Live");
