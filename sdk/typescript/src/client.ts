@@ -4,15 +4,11 @@ import { parseFile } from "./chain/json.js";
 import type { Rate } from "./chain/rate.js";
 import { checkpointSchema, MAX_RANGE_ROUNDS, MAX_ROUND, parsePair } from "./chain/schema.js";
 import { findLastPricedRound } from "./failover/last-price.js";
-import { Listings, type PairListing } from "./failover/listings.js";
-import { OverduePolls } from "./failover/polls.js";
-import { EndpointPool } from "./failover/pool.js";
+import type { PairListing } from "./failover/listings.js";
 import { readAverageInputs, readRoundAtTime } from "./failover/ranges.js";
 import { Reader } from "./failover/reader.js";
-import { readLatestRound } from "./failover/reads.js";
-import { Subscription, type SubscriptionContext } from "./failover/subscription.js";
+import { Subscription } from "./failover/subscription.js";
 import { type RoundSelection, selectResult, Verifier } from "./failover/verifier.js";
-import { ViewSet } from "./failover/view-set.js";
 import { checkEndpoints, checkInteger, parsePairs, parseTime } from "./options.js";
 import type { ClientOptions, ReadOptions, RoundOptions, SubscribeOptions } from "./options.js";
 import { Endpoint, ignoreEndpointError } from "./transport/endpoint.js";
@@ -61,10 +57,7 @@ function checkComplete(average: Average): CompleteAverage {
 /** Reads from untrusted nodes, and returns only what it has verified. Any read can throw ForkError or CheckpointExpiredError. */
 export class OracleClient {
   readonly #verifier: Verifier;
-  readonly #subscriptionContext: SubscriptionContext;
   readonly #reader: Reader;
-  readonly #views = new ViewSet();
-  readonly #listings: Listings;
 
   /** Throws UnverifiableError for an invalid genesis file or checkpoint, and CheckpointExpiredError if the newer of them is too old. */
   constructor(options: ClientOptions) {
@@ -75,22 +68,8 @@ export class OracleClient {
 
     const shortDelayMs = Math.min(hedgeDelayMs, requestTimeoutMs);
     const endpoints = options.endpoints.map((url) => new Endpoint(url, requestTimeoutMs, shortDelayMs));
-    // A range can be large, so it is hedged only after a whole timeout.
-    const hedgeDelaysMs = { latest: shortDelayMs, lookup: shortDelayMs, range: requestTimeoutMs };
-    const verifier = new Verifier(createTrustState(options), { endpoints, hedgeDelayMs: shortDelayMs, requestTimeoutMs });
-    this.#verifier = verifier;
-    const pool = new EndpointPool(endpoints, {
-      hedgeDelaysMs,
-      requestTimeoutMs,
-      getProgressCount: () => verifier.certificates.verifiedCount,
-      onEndpointError,
-      probeEndpoint: (source) => readLatestRound(verifier, source, verifier.probePairs),
-      verifyForks: (endpoint) => verifier.checkForkReport(endpoint),
-    });
-    const polls = new OverduePolls(verifier, endpoints, this.#views, shortDelayMs);
-    this.#reader = new Reader(verifier, pool, this.#views, polls);
-    this.#listings = new Listings(verifier, pool);
-    this.#subscriptionContext = { verifier, pool, polls, reader: this.#reader, listings: this.#listings };
+    this.#verifier = new Verifier(createTrustState(options), { endpoints, hedgeDelayMs: shortDelayMs, requestTimeoutMs });
+    this.#reader = new Reader(this.#verifier, onEndpointError);
   }
 
   get networkId(): string {
@@ -122,7 +101,7 @@ export class OracleClient {
 
   /** Starts to keep the newest round in memory, for synchronous reads. Close the view after use. */
   openView(options: Pick<RoundOptions, "pairs"> = {}): LocalView {
-    return new LocalView(this.#subscriptionContext, this.#views, parsePairs(options.pairs));
+    return new LocalView(this.#reader, parsePairs(options.pairs));
   }
 
   /**
@@ -131,7 +110,7 @@ export class OracleClient {
    */
   subscribe(options: SubscribeOptions = {}): AsyncGenerator<Snapshot, never> {
     const from = options.from === undefined ? undefined : checkInteger("from", options.from, MAX_ROUND);
-    return new Subscription(this.#subscriptionContext, { from, pairs: parsePairs(options.pairs) }).readSnapshots(options.signal);
+    return new Subscription(this.#reader, { from, pairs: parsePairs(options.pairs) }).readSnapshots(options.signal);
   }
 
   /** Returns the newest round, never older than one verified before the call. Throws StaleError if no endpoint has a fresh one. */
@@ -151,7 +130,7 @@ export class OracleClient {
     const pairs = parsePairs(options.pairs);
     this.#verifier.trust.checkAcknowledged();
     const snapshots = await this.#reader.getRounds(from, limit, pairs, options.signal);
-    for (const first of snapshots.slice(0, 1)) await this.#listings.prepareSnapshot(first, pairs, options.signal);
+    for (const first of snapshots.slice(0, 1)) await this.#reader.listings.prepareSnapshot(first, pairs, options.signal);
     return snapshots;
   }
 
@@ -162,7 +141,7 @@ export class OracleClient {
   async getRoundAtTime(time: Date | number, options: RoundOptions = {}): Promise<Snapshot> {
     const pairs = parsePairs(options.pairs);
     const snapshot = await this.#readRoundAtTime(time, { pairs }, options);
-    await this.#listings.prepareSnapshot(snapshot, pairs, options.signal);
+    await this.#reader.listings.prepareSnapshot(snapshot, pairs, options.signal);
     return snapshot;
   }
 
@@ -206,7 +185,7 @@ export class OracleClient {
       if (error instanceof StaleError && error.code === "stale") return error.snapshot;
       throw error;
     });
-    return ((await findLastPricedRound(this.#subscriptionContext, pair, latest, signal)) ?? latest).getPrice(pair);
+    return ((await findLastPricedRound(this.#reader, pair, latest, signal)) ?? latest).getPrice(pair);
   }
 
   /** Returns a cross rate such as `ETH-JPY` from the newest round. Throws as `Snapshot.getRate` does. */
@@ -260,7 +239,7 @@ export class OracleClient {
       if (error instanceof StaleError) return error.snapshot;
       throw error;
     });
-    return this.#listings.listPairs(latest.header, signal);
+    return this.#reader.listings.listPairs(latest.header, signal);
   }
 
   #readAverageInputs(pair: string, fromMs: number, toMs: number, { signal }: ReadOptions): Promise<AverageInput[]> {
@@ -278,7 +257,7 @@ export class OracleClient {
   /** Lets `snapshot` tell DelistedError from NotListedError for `pair`, if any endpoint has the committees. */
   async #loadListings(snapshot: Snapshot, pair: string, { signal }: ReadOptions): Promise<void> {
     if (snapshot.isListed(pair) || this.#verifier.trust.wasListed(parsePair(pair), snapshot.round)) return;
-    await this.#listings.loadVersion1Committees(signal).catch(ignoreEndpointError);
+    await this.#reader.listings.loadVersion1Committees(signal).catch(ignoreEndpointError);
   }
 
   async #readRoundAtTime(time: Date | number, selection: RoundSelection, { signal }: ReadOptions): Promise<Snapshot> {
@@ -296,7 +275,7 @@ export class OracleClient {
     const pairs = parsePairs(options.pairs);
     if (round !== "latest") this.#verifier.trust.checkAcknowledged();
     let snapshot = await this.#reader.getRound(round, { pairs }, options.signal);
-    await this.#listings.prepareSnapshot(snapshot, pairs, options.signal);
+    await this.#reader.listings.prepareSnapshot(snapshot, pairs, options.signal);
     if (round === "latest" && snapshot.isStale) snapshot = await this.#reader.getRound(round, { pairs }, options.signal);
     return pairs === undefined ? snapshot : snapshot.selectPairs(pairs);
   }

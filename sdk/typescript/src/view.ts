@@ -2,12 +2,13 @@ import { sleep } from "./util/cancellation.js";
 import { UnavailableError } from "./util/errors.js";
 import type { Failure } from "./failover/pool.js";
 import { Notifier } from "./util/notifier.js";
+import type { Pairs } from "./chain/schema.js";
 import type { Rate } from "./chain/rate.js";
 import type { BoundedPrice, Price, Result } from "./chain/values.js";
 import { type Snapshot, StaleError } from "./trust/snapshot.js";
-import { Subscription, type SubscriptionContext } from "./failover/subscription.js";
+import { Subscription } from "./failover/subscription.js";
 import type { Verifier } from "./failover/verifier.js";
-import type { ViewSet } from "./failover/view-set.js";
+import type { Reader } from "./failover/reader.js";
 
 const MAX_HALT_REPORT_INTERVAL_MS = 5000;
 /** Bounds the delay of a held round by an endpoint that begins to send the next one and stalls, or by a reconnection. */
@@ -24,15 +25,15 @@ export class LocalView {
   readonly #updates = new Notifier();
   readonly #subscription: Subscription;
 
-  constructor(context: SubscriptionContext, views: ViewSet, pairs: string[] | undefined) {
-    this.#verifier = context.verifier;
+  constructor(reader: Reader, pairs: Pairs) {
+    this.#verifier = reader.verifier;
     const onFailure = (failure: Failure) => {
       this.#lastFailure = failure;
       // A view that is opened during a halt reports the halt, not a lack of endpoints.
-      if (failure.error instanceof StaleError) views.storeSnapshot(failure.error.snapshot);
+      if (failure.error instanceof StaleError) reader.views.storeSnapshot(failure.error.snapshot);
     };
-    this.#subscription = new Subscription(context, { pairs, skipsBacklog: true, onFailure });
-    void this.#followRounds(views, pairs);
+    this.#subscription = new Subscription(reader, { pairs, skipsBacklog: true, onFailure });
+    void this.#followRounds(reader, pairs);
   }
 
   /** Returns the newest round. Throws StaleError, ForkError, or UnavailableError before the first round and after `close`. */
@@ -113,7 +114,7 @@ export class LocalView {
     throw new UnavailableError(`the view has no round yet${detail}`, { cause: failure?.error });
   }
 
-  async #followRounds(views: ViewSet, pairs: string[] | undefined): Promise<void> {
+  async #followRounds({ views }: Reader, pairs: Pairs): Promise<void> {
     const storeSnapshot = (snapshot: Snapshot) => {
       if (snapshot.round <= (this.#snapshot?.round ?? 0)) return;
       this.#snapshot = pairs === undefined ? snapshot : snapshot.selectPairs(pairs);

@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ForkError, GapError, type TruncatedError } from "../src/index.js";
+import { ForkError, GapError, type StaleError, type TruncatedError } from "../src/index.js";
 import * as chain from "./support/chain.js";
 import { collectUntil } from "./support/collect.js";
-import { createClient, type MockOptions, startMockNode } from "./support/mock-node.js";
+import { createClient, formatEvents, type MockOptions, startMockNode } from "./support/mock-node.js";
 import { latestReads, pastReads, resumeClient, withoutRetries } from "./support/reads.js";
 import { getItem } from "./support/vectors.js";
 
@@ -154,6 +154,44 @@ for (const [name, read] of Object.entries(pastReads)) {
     await assert.rejects(client.getRounds(1, 3), { code: "unverifiable", message: /invalid signature/ });
   });
 }
+
+test("one endpoint cannot hide the certified base from an average, or from a last price of format 1", async (context) => {
+  const urls = [await startMockNode(context, uncertifiedChain), await startMockNode(context, restartedChain)];
+  const average = await (await resumeClient(context, restartedChain, urls)).getAverage("OLD-USD", getTimeMs(1), getTimeMs(3));
+  assert.equal(average.value, "1.5");
+
+  const header = { format_version: 1 } as const;
+  const oldRounds = extendChain(genesis.header, firstCommittee, [...listRounds(1, 2, { header }), [3, { header, price: null }]]);
+  const [oldBase, unpriced] = [getItem(oldRounds, 1), getItem(oldRounds, 2)];
+  const handover = signRound(unpriced, 4, firstCommittee, { header, price: null, next: secondCommittee });
+  const rounds = [...oldRounds, handover, signRound(handover, 5, secondCommittee)];
+  const hidingUrl = await startMockNode(context, rounds.with(1, signRestart(oldBase, 3, firstCommittee)));
+  const client = await resumeClient(context, rounds, [hidingUrl, await startMockNode(context, rounds)]);
+  const last = await client.getLastPrice("OLD-USD").catch((error: unknown) => (error as StaleError).snapshot);
+  assert.equal(last.round, 2);
+});
+
+test("a gap before a base is skipped only if an endpoint has the certificate of that base", async (context) => {
+  const lateBase = signRound(round1, 4, firstCommittee);
+  const rounds = [round1, lateBase, signRound(lateBase, 9, firstCommittee, restart)];
+  const hidingUrl = await startMockNode(context, rounds.with(1, signRestart(lateBase, 8, firstCommittee)));
+  await assert.rejects((await resumeClient(context, rounds, [hidingUrl])).getRound(3), { code: "unknown", round: 3 });
+  const urls = [hidingUrl, await startMockNode(context, rounds)];
+  await assert.rejects((await resumeClient(context, rounds, urls)).getRound(3), { code: "skipped", nextRound: 4 });
+});
+
+test("an invented base hides no round from a subscription", async (context) => {
+  const events = [round1, signRestart(base, 8, firstCommittee), ...newRounds.slice(3)];
+  const url = await startMockNode(context, restartedChain, {
+    sendEvents: (_, response) => response.write(formatEvents(events).join("")),
+  });
+  const client = await resumeClient(context, restartedChain, [url]);
+  const snapshots = await collectUntil(client.subscribe({ from: 1 }), ({ round }) => round === 14);
+  assert.deepEqual(
+    snapshots.map(({ hash }) => hash),
+    restartedChain.map(({ hash }) => hash),
+  );
+});
 
 test("the certificate of a restart proves no price, and an invented one hides no round", async (context) => {
   const answer = { ...signRestart(base, 8, firstCommittee), prices: base.prices };

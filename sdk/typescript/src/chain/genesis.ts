@@ -68,11 +68,6 @@ export class Genesis {
     return this.getSampleTimeMs(round) - nowMs > this.maxLeadMs;
   }
 
-  /** Returns the last round whose sample time is at most `timeMs`. */
-  getRoundAt(timeMs: number): number {
-    return Math.floor((timeMs - this.#document.genesis_time_ms) / this.periodMs);
-  }
-
   /** Returns the time from which a round's age counts. Faulty members can move `timestamp_ms` past the samples behind the prices. */
   getQuoteTimeMs(header: Pick<Header, "round" | "timestamp_ms">): number {
     return Math.min(header.timestamp_ms, this.getSampleTimeMs(header.round));

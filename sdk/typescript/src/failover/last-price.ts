@@ -1,7 +1,7 @@
 import { MAX_RANGE_ROUNDS } from "../chain/schema.js";
 import type { Snapshot } from "../trust/snapshot.js";
+import type { Signal } from "../util/cancellation.js";
 import { UnavailableError } from "../util/errors.js";
-import type { Listings } from "./listings.js";
 import { readRounds } from "./ranges.js";
 import type { Reader } from "./reader.js";
 import { selectResult } from "./verifier.js";
@@ -12,7 +12,7 @@ const PAGE_GROWTH = 4;
 const isPriced = (snapshot: Snapshot, pair: string) => snapshot.findHistoricalPrice(pair) !== undefined;
 
 /** A result of format 1 does not name its last priced round, so this reads the rounds of the listing before `unpriced`, newest first. */
-async function searchFormat1Rounds(reader: Reader, pair: string, unpriced: Snapshot, signal: AbortSignal | undefined) {
+async function searchFormat1Rounds(reader: Reader, pair: string, unpriced: Snapshot, signal: Signal) {
   for (let to = unpriced.previousRound, count = FIRST_PAGE_ROUND_COUNT; to > 0; count *= PAGE_GROWTH) {
     const [from, lastRound] = [Math.max(1, to - Math.min(count, MAX_RANGE_ROUNDS) + 1), to];
     const page = await reader.runRead(count === FIRST_PAGE_ROUND_COUNT ? "lookup" : "range", signal, async (source) => {
@@ -30,16 +30,16 @@ async function searchFormat1Rounds(reader: Reader, pair: string, unpriced: Snaps
 
 /** Returns the newest round up to `latest` that prices `pair` in its last listing, or undefined if it is proven that none does. */
 export async function findLastPricedRound(
-  { reader, listings }: { reader: Reader; listings: Listings },
+  reader: Reader,
   pair: string,
   latest: Snapshot,
-  signal: AbortSignal | undefined,
+  signal: Signal,
 ): Promise<Snapshot | undefined> {
   const getRound = async (round: number | undefined) =>
     round === undefined ? undefined : reader.getRound(round, selectResult(pair), signal);
   const lastListed = latest.isListed(pair)
     ? latest
-    : await getRound(await listings.findLastListedRound(latest.header, pair, signal));
+    : await getRound(await reader.listings.findLastListedRound(latest.header, pair, signal));
   if (lastListed === undefined || isPriced(lastListed, pair)) return lastListed;
   if (lastListed.header.format_version === 1) return searchFormat1Rounds(reader, pair, lastListed, signal);
   return getRound(lastListed.getHistoricalResult(pair).lastPricedRound);

@@ -1,5 +1,5 @@
 import type { Pairs } from "../chain/schema.js";
-import { raceSignal, runWithTimeout, type Signal, sleep } from "../util/cancellation.js";
+import { raceSignal, raceTimeout, runWithTimeout, type Signal } from "../util/cancellation.js";
 import type { Endpoint, Source } from "../transport/endpoint.js";
 import { UnavailableError } from "../util/errors.js";
 import { readLatestRound } from "./reads.js";
@@ -20,9 +20,7 @@ export class OverduePolls {
 
   constructor(
     private readonly verifier: Verifier,
-    private readonly endpoints: Endpoint[],
     private readonly views: ViewSet,
-    private readonly hedgeDelayMs: number,
   ) {
     this.overdueDelayMs = Math.min(Math.max(verifier.genesis.periodMs / 2, 1000), 3000);
   }
@@ -35,7 +33,7 @@ export class OverduePolls {
 
   /** Reports whether `round` is known to exist, and a subscription has another endpoint to get it from. */
   hasAlternative(round: number): boolean {
-    return this.endpoints.length > 1 && this.verifier.trust.newestRound >= round;
+    return this.verifier.endpointSet.endpoints.length > 1 && this.verifier.trust.newestRound >= round;
   }
 
   /**
@@ -43,10 +41,10 @@ export class OverduePolls {
    * During their first period no arrival has measured the local clock, so it assumes the slowest tolerated one.
    */
   pollIfOverdue(signal: Signal): void {
-    const { genesis, trust, probePairs } = this.verifier;
+    const { genesis, trust, probePairs, endpointSet } = this.verifier;
     this.#followedSinceMs ??= performance.now();
     const followTimeMs = performance.now() - this.#followedSinceMs;
-    if (this.endpoints.length === 1 || followTimeMs < this.overdueDelayMs) return;
+    if (endpointSet.endpoints.length === 1 || followTimeMs < this.overdueDelayMs) return;
     const clockErrorMs = followTimeMs < genesis.periodMs + 2 * this.overdueDelayMs ? genesis.maxClockSkewMs : undefined;
     if (this.isOverdue(trust.newestRound + 1, clockErrorMs)) this.#startPolls(probePairs, undefined, signal);
   }
@@ -70,10 +68,11 @@ export class OverduePolls {
 
   /** Asks each endpoint but `excluded` for its latest round, unless it has a poll that runs or has just ended. */
   #startPolls(pairs: Pairs, excluded: Endpoint | undefined, signal: Signal): void {
-    for (const endpoint of this.endpoints) {
+    const { endpoints, hedgeDelayMs } = this.verifier.endpointSet;
+    for (const endpoint of endpoints) {
       if (endpoint === excluded || performance.now() < (this.#nextTimesMs.get(endpoint) ?? 0)) continue;
       const poll = this.#pollEndpoint(endpoint, this.views.addViewPairs(pairs), signal);
-      this.#promptAnswers.set(endpoint, Promise.race([poll, sleep(this.hedgeDelayMs, undefined, poll).then(() => undefined)]));
+      this.#promptAnswers.set(endpoint, raceTimeout(poll, hedgeDelayMs));
       void poll.then((snapshot) => snapshot && this.#storeAnswer(snapshot));
     }
   }

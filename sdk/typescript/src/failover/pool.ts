@@ -9,6 +9,8 @@ import {
   UnverifiableError,
 } from "../util/errors.js";
 import { StaleError } from "../trust/snapshot.js";
+import { readLatestRound } from "./reads.js";
+import type { Verifier } from "./verifier.js";
 
 const MIN_BACKOFF_MS = 25;
 const MAX_BACKOFF_MS = 1000;
@@ -21,19 +23,6 @@ export type EndpointErrorHandler = (endpoint: string, error: EndpointError | Sta
 export interface Failure {
   endpoint: Endpoint;
   error: EndpointError | StaleError;
-}
-
-export interface PoolOptions {
-  /** How long an attempt runs before the next endpoint is asked too. */
-  hedgeDelaysMs: Record<ReadKind, number>;
-  requestTimeoutMs: number;
-  /** Grows while an attempt verifies handovers. */
-  getProgressCount: () => number;
-  onEndpointError: EndpointErrorHandler | undefined;
-  /** Resolves if the endpoint has a fresh, verified round. */
-  probeEndpoint: (source: Source) => Promise<unknown>;
-  /** Throws ForkError if an endpoint that reports a fork proves it promptly, and never throws EndpointError. */
-  verifyForks: (endpoint: Endpoint) => Promise<void>;
 }
 
 interface Success<Value> {
@@ -72,11 +61,14 @@ export class EndpointPool {
   readonly #backoffs = new Map<Endpoint, Backoff>();
   readonly #probedEndpoints = new Set<Endpoint>();
   #hasLatestReadFailed = false;
+  readonly endpoints: readonly Endpoint[];
 
   constructor(
-    private readonly endpoints: readonly Endpoint[],
-    private readonly options: PoolOptions,
-  ) {}
+    private readonly verifier: Verifier,
+    private readonly onEndpointError: EndpointErrorHandler | undefined,
+  ) {
+    this.endpoints = verifier.endpointSet.endpoints;
+  }
 
   /** Also starts the probes that are due. Only use of the client does, so an idle one holds no timer. */
   listEndpoints(): Endpoint[] {
@@ -102,12 +94,12 @@ export class EndpointPool {
   /** Reports a failure that permits a failover, and rethrows an abort, a fork or any other error. */
   async recordFailure(source: Source, error: unknown, isLatestRead: boolean): Promise<Failure> {
     const { endpoint, signal } = source;
-    if (hasApiCode(error, "fork")) await this.options.verifyForks(endpoint);
+    if (hasApiCode(error, "fork")) await this.verifier.checkForkReport(endpoint);
     signal?.throwIfAborted();
     if (!(error instanceof EndpointError || error instanceof StaleError)) throw error;
     // A working endpoint can lack a round.
     if (isLatestRead || error instanceof UnavailableError || error instanceof UnverifiableError) this.#extendBackoff(endpoint);
-    this.options.onEndpointError?.(endpoint.name, error);
+    this.onEndpointError?.(endpoint.name, error);
     return { endpoint, error };
   }
 
@@ -137,6 +129,8 @@ export class EndpointPool {
   }
 
   async #runAttempts<Value>(kind: ReadKind, signal: AbortSignal, attempts: Attempts<Value>, read: Read<Value>): Promise<Value> {
+    // A range can be large, so it is hedged only after a whole timeout.
+    const hedgeDelayMs = this.verifier.endpointSet[kind === "range" ? "requestTimeoutMs" : "hedgeDelayMs"];
     const remainingEndpoints = this.listEndpoints();
     const failures: Failure[] = [];
     const polls: Promise<Success<Value>>[] = [];
@@ -152,7 +146,7 @@ export class EndpointPool {
       }
 
       const timers: Promise<"hedge" | "deadline">[] = [];
-      if (remainingEndpoints.length > 0) timers.push(sleep(this.options.hedgeDelaysMs[kind], signal).then(() => "hedge"));
+      if (remainingEndpoints.length > 0) timers.push(sleep(hedgeDelayMs, signal).then(() => "hedge"));
       else if (kind !== "range" && failures.some(mayBeFinal)) timers.push(this.#waitForDeadline(signal));
       const outcome = await Promise.race([...attempts.values(), ...polls, ...timers]);
       if (outcome === "hedge") continue;
@@ -183,7 +177,7 @@ export class EndpointPool {
   async #pollEndpoint<Value>(failure: Failure, signal: AbortSignal, read: Read<Value>): Promise<Success<Value>> {
     const { endpoint } = failure;
     for (;;) {
-      await sleep(this.options.hedgeDelaysMs.latest, signal);
+      await sleep(this.verifier.endpointSet.hedgeDelayMs, signal);
       try {
         return { endpoint, value: await read({ endpoint, signal }) };
       } catch (error) {
@@ -196,18 +190,18 @@ export class EndpointPool {
 
   /** Waits for a request timeout without progress, so that an honest endpoint can finish many handovers. */
   async #waitForDeadline(signal: AbortSignal): Promise<"deadline"> {
-    const { getProgressCount, requestTimeoutMs } = this.options;
+    const { certificates, endpointSet } = this.verifier;
     for (;;) {
-      const progressCount = getProgressCount();
-      await sleep(requestTimeoutMs, signal);
-      if (getProgressCount() === progressCount) return "deadline";
+      const { verifiedCount } = certificates;
+      await sleep(endpointSet.requestTimeoutMs, signal);
+      if (certificates.verifiedCount === verifiedCount) return "deadline";
     }
   }
 
   #recordSlowEndpoints(endpoints: Endpoint[]): void {
     for (const endpoint of endpoints) {
       this.#extendBackoff(endpoint);
-      this.options.onEndpointError?.(endpoint.name, new UnavailableError("no answer before that of another endpoint"));
+      this.onEndpointError?.(endpoint.name, new UnavailableError("no answer before that of another endpoint"));
     }
   }
 
@@ -224,10 +218,12 @@ export class EndpointPool {
   }
 
   async #runProbe(endpoint: Endpoint): Promise<void> {
-    const { hedgeDelaysMs, probeEndpoint } = this.options;
+    const { endpointSet, probePairs } = this.verifier;
     this.#probedEndpoints.add(endpoint);
     try {
-      await runWithTimeout(undefined, hedgeDelaysMs.latest, (signal) => probeEndpoint({ endpoint, signal }));
+      await runWithTimeout(undefined, endpointSet.hedgeDelayMs, (signal) =>
+        readLatestRound(this.verifier, { endpoint, signal }, probePairs),
+      );
       this.recordSuccess(endpoint);
     } catch {
       this.#extendBackoff(endpoint);

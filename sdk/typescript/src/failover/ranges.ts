@@ -3,11 +3,12 @@ import type { AverageInput } from "../chain/average.js";
 import { checkExtends, checkFirstFrom, checkHash, followsRestart, isUncertified } from "../chain/header.js";
 import { computeRoundLength, MAX_JSON_LENGTH } from "../chain/json.js";
 import { extractHeader, type Header, MAX_RANGE_ROUNDS, type Pairs, type Round } from "../chain/schema.js";
-import type { Source } from "../transport/endpoint.js";
-import { fetchPage } from "../transport/routes.js";
+import { ignoreEndpointError, type Source } from "../transport/endpoint.js";
+import { fetchPage, fetchRound } from "../transport/routes.js";
 import type { Snapshot } from "../trust/snapshot.js";
 import { yieldToEventLoop } from "../util/cancellation.js";
 import { BeforeFirstRoundError, NotPublishedError, UnknownError, UnverifiableError } from "../util/errors.js";
+import { requestFromAny } from "./hedging.js";
 import { type RoundSelection, selectResult, type Verifier } from "./verifier.js";
 
 /** At most `limit` rounds from round `from` on. */
@@ -15,7 +16,7 @@ type NumberRange = RoundSelection & { from: number; limit: number };
 /** From the round in force at `fromMs` to the first at `toMs` or later. */
 type TimeRange = RoundSelection & { fromMs: number; toMs: number };
 
-/** A header of the chain. The base of a restart has no `snapshot` if the endpoint has not supplied its own certificate. */
+/** A header of the chain. The base of a restart has no `snapshot` if no endpoint has supplied its own certificate. */
 export interface RangeEntry {
   header: Header;
   snapshot: Snapshot | undefined;
@@ -35,6 +36,16 @@ function computePageLimit({ trust }: Verifier, pairs: Pairs): number {
   return Math.min(MAX_RANGE_ROUNDS, Math.floor(MAX_JSON_LENGTH / Math.max(...roundLengths)));
 }
 
+/** Asks every endpoint for the certificate of the verified `base`, because the one that has served it can withhold that. */
+function findCertifiedBase(verifier: Verifier, source: Source, base: Round, selection: RoundSelection) {
+  return requestFromAny(verifier.endpointSet, source, async (anySource) => {
+    const answer = await fetchRound(anySource, selection.pairs, { round: base.round });
+    if (answer.round.hash !== base.hash) throw new UnverifiableError(`round ${base.round} does not have hash ${base.hash}`);
+    await verifier.certificates.verifyFinal(answer.round, anySource);
+    return verifier.verifyResults({ ...selection, ...answer }, anySource);
+  }).catch(ignoreEndpointError);
+}
+
 /** Verifies consecutive rounds by the proof of the last: its hash links prove the others, except for the base of a restart. */
 async function verifyPage(verifier: Verifier, source: Source, rounds: Round[], selection: RoundSelection): Promise<RangeEntry[]> {
   const entries: RangeEntry[] = [];
@@ -48,7 +59,9 @@ async function verifyPage(verifier: Verifier, source: Source, rounds: Round[], s
       if (followsRestart(child) || isUncertified(round)) await verifier.certificates.verifyLink(round, source);
     }
     child = round;
-    const snapshot = isUncertified(round) ? undefined : await verifier.verifyResults({ round, ...selection }, source);
+    const snapshot = isUncertified(round)
+      ? await findCertifiedBase(verifier, source, round, selection)
+      : await verifier.verifyResults({ round, ...selection }, source);
     entries.push({ header: snapshot?.header ?? extractHeader(round), snapshot });
   }
   return entries.reverse();
@@ -66,10 +79,9 @@ async function* readRange(verifier: Verifier, source: Source, range: NumberRange
     const limit = Math.min(remainingCount, windowRoundCount, computePageLimit(verifier, pairs));
     const start = last ? { from: last.round + 1 } : "from" in range ? { from: range.from } : { from_ms: range.fromMs };
     const query = { ...start, to_ms: "toMs" in range ? Math.max(toMs - 1, range.fromMs) : undefined, pairs };
-    const { rounds, isFull } = await verifier.fetchWithProof(source, async (treeQuery) => {
-      const page = await fetchPage(source, { ...query, ...treeQuery, ...verifier.proofQuery }, limit);
-      return { ...page, last: page.rounds.at(-1) };
-    });
+    const { rounds, isFull } = await verifier.fetchWithProof(source, (treeQuery) =>
+      fetchPage(source, { ...query, ...treeQuery, ...verifier.proofQuery }, limit),
+    );
     const [first, second] = rounds;
     if (first === undefined) break;
     if (last === undefined) checkRangeStart(first, second, range);

@@ -4,14 +4,15 @@ import type { Pairs } from "../chain/schema.js";
 import { Snapshot, StaleError } from "../trust/snapshot.js";
 import { setBounded } from "../util/bounded-map.js";
 import { raceSignal, type Signal } from "../util/cancellation.js";
-import { EndpointError, NotPublishedError, type OracleError, UnavailableError, UnknownError } from "../util/errors.js";
+import { EndpointError, NotPublishedError, type OracleError, UnavailableError } from "../util/errors.js";
 import { SharedRequests } from "../util/shared-requests.js";
-import type { OverduePolls } from "./polls.js";
-import type { EndpointPool, Read, ReadKind } from "./pool.js";
+import { Listings } from "./listings.js";
+import { OverduePolls } from "./polls.js";
+import { type EndpointErrorHandler, EndpointPool, type Read, type ReadKind } from "./pool.js";
 import { type RangeEntry, readRounds } from "./ranges.js";
 import { readLatestRound, readRound } from "./reads.js";
 import type { RoundSelection, Verifier } from "./verifier.js";
-import type { ViewSet } from "./view-set.js";
+import { ViewSet } from "./view-set.js";
 
 const MAX_CONCURRENT_LATEST_READS = 8;
 const MAX_CONCURRENT_HISTORY_READS = 32;
@@ -27,8 +28,12 @@ interface LatestAnswer {
   staleFlag?: StaleError;
 }
 
-/** Bounds the requests that any number of concurrent reads cause. */
+/** Holds what the reads and subscriptions of one client share, and bounds the requests that any number of concurrent reads cause. */
 export class Reader {
+  readonly views = new ViewSet();
+  readonly pool: EndpointPool;
+  readonly polls: OverduePolls;
+  readonly listings: Listings;
   readonly #requests = new SharedRequests<Snapshot>();
   /** The rounds for which a request for some of their pairs is in flight. */
   readonly #partialRequests = new Set<RoundSelector>();
@@ -40,10 +45,12 @@ export class Reader {
 
   constructor(
     readonly verifier: Verifier,
-    private readonly pool: EndpointPool,
-    private readonly views: ViewSet,
-    private readonly polls: OverduePolls,
-  ) {}
+    onEndpointError: EndpointErrorHandler | undefined,
+  ) {
+    this.pool = new EndpointPool(verifier, onEndpointError);
+    this.polls = new OverduePolls(verifier, this.views);
+    this.listings = new Listings(verifier, this.pool);
+  }
 
   /** Runs `read` on one endpoint after another, once a slot is free. */
   async runRead<Value>(kind: ReadKind, signal: Signal, read: Read<Value>): Promise<Value> {
@@ -92,42 +99,32 @@ export class Reader {
     }
   }
 
-  /** Throws the certified error that `read` returns. One endpoint's lack of the certificate of a restart's base is not final. */
+  /** Throws the certified error that `read` returns. */
   async lookUpRound(signal: Signal, read: Read<Snapshot | OracleError>): Promise<Snapshot> {
-    let uncertified: UnknownError | undefined;
-    const result = await this.runRead("lookup", signal, async (source) => {
-      const answer = await read(source);
-      if (!(answer instanceof UnknownError) || answer.nextRound !== undefined) return answer;
-      uncertified = answer;
-      throw new NotPublishedError(`the endpoint lacks the certificate of round ${answer.round}`);
-    }).catch((error: unknown) => {
-      throw error instanceof EndpointError ? (uncertified ?? error) : error;
-    });
+    const result = await this.runRead("lookup", signal, read);
     if (result instanceof Snapshot) return result;
     throw result;
   }
 
   /**
-   * Also asks the next endpoint after a page that is short and ends below a verified round, or that lacks the certificate of a
-   * restart's base, and then returns the longest one. An endpoint could otherwise make a caller spend a timeout on each round.
+   * Also asks the next endpoint after a page that is short and ends below a verified round, and then returns the longest one.
+   * An endpoint could otherwise make a caller spend a timeout on each round.
    */
   async getRounds(from: number, limit: number, pairs: Pairs, signal: Signal): Promise<Snapshot[]> {
-    const listSnapshots = (entries: RangeEntry[]) => entries.flatMap(({ snapshot }) => snapshot ?? []);
     const getNextRound = (entries: RangeEntry[]) => (entries.at(-1)?.header.round ?? 0) + 1;
     let longest: RangeEntry[] = [];
     const entries = await this.runRead("range", signal, async (source) => {
       const { newestRound } = this.verifier.trust;
       const page = await readRounds(this.verifier, source, { from, limit, pairs });
-      const nextRound = page.find(({ snapshot }) => snapshot === undefined)?.header.round ?? getNextRound(page);
-      const { length } = listSnapshots(page);
-      if (length === limit || nextRound > newestRound || !this.polls.hasAlternative(nextRound)) return page;
-      if (length >= listSnapshots(longest).length) longest = page;
+      const nextRound = getNextRound(page);
+      if (page.length === limit || nextRound > newestRound || !this.polls.hasAlternative(nextRound)) return page;
+      if (page.length >= longest.length) longest = page;
       throw new NotPublishedError(`round ${nextRound} is not published`);
     }).catch((error: unknown) => {
       if (error instanceof EndpointError && longest.length > 0) return longest;
       throw error;
     });
-    const snapshots = listSnapshots(entries);
+    const snapshots = entries.flatMap(({ snapshot }) => snapshot ?? []);
     return snapshots.length > 0 ? snapshots : this.getRounds(getNextRound(entries), limit, pairs, signal);
   }
 

@@ -49,7 +49,9 @@ export async function readRound(verifier: Verifier, source: Source, { round, ...
   if (answer) checkFirstFrom(answer.round, round);
   if (answer?.round.round !== round || isUncertified(answer.round)) {
     const [{ header, snapshot }] = (await readRounds(verifier, source, { from: round, limit: 1, ...selection })) as [RangeEntry];
-    if (header.round === round) return snapshot ?? new UnknownError(round, undefined);
+    // An uncertified base proves no gap before it either: a rival header may have been certified for one of those rounds.
+    if (snapshot === undefined) return new UnknownError(round, undefined);
+    if (header.round === round) return snapshot;
     return new (round < header.incarnation ? UnknownError : SkippedError)(round, header.round);
   }
 

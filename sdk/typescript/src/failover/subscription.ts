@@ -1,19 +1,16 @@
 import { addJitter, RequestScope, runWithTimeout, type Signal, sleep } from "../util/cancellation.js";
 import { hasApiCode, ignoreEndpointError, type Source } from "../transport/endpoint.js";
-import { NotListedError, type TruncatedError, UnavailableError, UnknownError, UnsupportedFormatError } from "../util/errors.js";
+import { NotListedError, type TruncatedError, UnavailableError, UnsupportedFormatError } from "../util/errors.js";
 import { type EventReader, LatestEventReader, OrderedEventReader } from "../transport/event-readers.js";
-import { combineFailures, type EndpointPool, type Failure } from "./pool.js";
-import { checkExtends, checkFirstFrom, checkHash, isUncertified } from "../chain/header.js";
+import { combineFailures, type Failure } from "./pool.js";
+import { checkExtends, checkFirstFrom, isUncertified } from "../chain/header.js";
 import { parseResponse } from "../chain/json.js";
 import { Notifier } from "../util/notifier.js";
-import type { OverduePolls } from "./polls.js";
 import type { Reader } from "./reader.js";
 import { readLatestRound } from "./reads.js";
-import { type Pairs, type Round, roundSchema, type TrustedHeader } from "../chain/schema.js";
+import { MAX_RANGE_ROUNDS, type Pairs, type Round, roundSchema, type TrustedHeader } from "../chain/schema.js";
 import type { Snapshot } from "../trust/snapshot.js";
 import { WrongNetworkError } from "./certificates.js";
-import type { Listings } from "./listings.js";
-import type { Verifier } from "./verifier.js";
 
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2000;
@@ -25,17 +22,6 @@ const MAX_WAIT_MS = 3_600_000;
 /** The time that an endpoint still has for a round that the client has verified elsewhere. */
 const KNOWN_ROUND_TIMEOUT_MS = 1000;
 const POLL_CHECK_INTERVAL_MS = 250;
-/** Bounds the memory for the bases of restarts, which only the next certified round proves. */
-const MAX_CONSECUTIVE_BASE_COUNT = 1000;
-
-/** What the subscriptions of one client share. */
-export interface SubscriptionContext {
-  verifier: Verifier;
-  pool: EndpointPool;
-  polls: OverduePolls;
-  reader: Reader;
-  listings: Listings;
-}
 
 export interface SubscriptionOptions {
   from?: number | undefined;
@@ -60,23 +46,23 @@ export class Subscription {
   #nextReturnTimeMs = 0;
 
   constructor(
-    private readonly context: SubscriptionContext,
+    private readonly reader: Reader,
     private readonly options: SubscriptionOptions,
   ) {}
 
   async *readSnapshots(signal: Signal): AsyncGenerator<Snapshot, never> {
-    this.#truncationAtStart = this.context.verifier.trust.lastTruncation;
+    this.#truncationAtStart = this.reader.verifier.trust.lastTruncation;
     for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-      if (this.options.from !== undefined && this.#lastHeader === undefined) await this.context.reader.prepareHistoryRead(signal);
+      if (this.options.from !== undefined && this.#lastHeader === undefined) await this.reader.prepareHistoryRead(signal);
       const startCount = this.#yieldedCount;
       const failures: Failure[] = [];
-      for (const endpoint of this.context.pool.listEndpoints()) {
+      for (const endpoint of this.reader.pool.listEndpoints()) {
         this.#checkTrust();
         try {
           yield* this.#readConnection({ endpoint, signal });
           break;
         } catch (error) {
-          const failure = await this.context.pool.recordFailure({ endpoint, signal }, error, true);
+          const failure = await this.reader.pool.recordFailure({ endpoint, signal }, error, true);
           failures.push(failure);
           this.options.onFailure?.(failure);
         }
@@ -93,12 +79,12 @@ export class Subscription {
    */
   async waitForBacklog(): Promise<void> {
     await this.#latestEvents?.waitForBacklog();
-    const { genesis, options, clockErrorMs } = this.context.verifier.trust;
+    const { genesis, options, clockErrorMs } = this.reader.verifier.trust;
     if (options.now() + clockErrorMs >= genesis.getSampleTimeMs(this.#nextRound ?? 1)) await this.#reconnection?.waitForChange();
   }
 
   #checkTrust(): void {
-    const { trust } = this.context.verifier;
+    const { trust } = this.reader.verifier;
     trust.checkUsable();
     if (this.options.skipsBacklog) return;
     trust.checkAcknowledged();
@@ -112,28 +98,28 @@ export class Subscription {
   async #checkConfiguration(failures: Failure[], signal: Signal): Promise<void> {
     const isStarting = this.#yieldedCount === 0;
     const haveAllFailedWith = (type: typeof WrongNetworkError | typeof UnsupportedFormatError) =>
-      failures.filter(({ error }) => error instanceof type).length === this.context.verifier.endpointSet.endpoints.length;
+      failures.filter(({ error }) => error instanceof type).length === this.reader.verifier.endpointSet.endpoints.length;
     if (haveAllFailedWith(UnsupportedFormatError) || (isStarting && haveAllFailedWith(WrongNetworkError)))
       throw combineFailures(failures);
     const { pairs = [] } = this.options;
     for (const { endpoint } of failures.filter(({ error }) => hasApiCode(error, "unknown_pair"))) {
       const snapshot = await runWithTimeout(signal, endpoint.requestTimeoutMs, (attemptSignal) =>
-        readLatestRound(this.context.verifier, { endpoint, signal: attemptSignal }, this.options.pairs),
+        readLatestRound(this.reader.verifier, { endpoint, signal: attemptSignal }, this.options.pairs),
       ).catch(async (error: unknown) => {
-        await this.context.pool.recordFailure({ endpoint, signal }, error, true);
+        await this.reader.pool.recordFailure({ endpoint, signal }, error, true);
       });
       if (snapshot === undefined) continue;
       this.#omittedPairs = pairs.filter((pair) => !snapshot.isListed(pair));
       if (!isStarting) continue;
-      await this.context.listings.loadVersion1Committees(signal).catch(ignoreEndpointError);
-      const unknownPair = this.#omittedPairs.find((pair) => !this.context.verifier.trust.wasListed(pair, snapshot.round));
+      await this.reader.listings.loadVersion1Committees(signal).catch(ignoreEndpointError);
+      const unknownPair = this.#omittedPairs.find((pair) => !this.reader.verifier.trust.wasListed(pair, snapshot.round));
       if (unknownPair !== undefined) throw new NotListedError(unknownPair, snapshot.round);
     }
   }
 
   get #requestedPairs(): Pairs {
     const pairs = this.options.pairs?.filter((pair) => !this.#omittedPairs.includes(pair));
-    return pairs?.length === 0 ? this.context.verifier.probePairs : pairs;
+    return pairs?.length === 0 ? this.reader.verifier.probePairs : pairs;
   }
 
   get #nextRound(): number | undefined {
@@ -142,14 +128,14 @@ export class Subscription {
 
   /** Returns the time until the next round is overdue. A partitioned node sends heartbeats, so silence is no criterion. */
   #getRoundTimeoutMs(): number {
-    const { genesis, options } = this.context.verifier.trust;
+    const { genesis, options } = this.reader.verifier.trust;
     const untilSampleMs = genesis.getSampleTimeMs(this.#nextRound ?? 1) - options.now();
-    return Math.min(Math.max(untilSampleMs, 0), MAX_WAIT_MS) + this.context.polls.overdueDelayMs;
+    return Math.min(Math.max(untilSampleMs, 0), MAX_WAIT_MS) + this.reader.polls.overdueDelayMs;
   }
 
-  /** `bases` are the bases of restarts that directly precede `round`, without their own certificates. */
-  async #verifyEvent(bases: Round[], round: Round, source: Source, minRound: number): Promise<Snapshot> {
-    const { verifier } = this.context;
+  /** If `followsBase`, the endpoint has sent an uncertified base before `round`, and `#readGap` reads what precedes `round`. */
+  async #verifyEvent(round: Round, followsBase: boolean, source: Source, minRound: number): Promise<Snapshot> {
+    const { verifier } = this.reader;
     const answer = { round, pairs: this.#requestedPairs };
     const nextRound = this.#nextRound;
     if (nextRound === undefined || this.options.skipsBacklog)
@@ -159,30 +145,27 @@ export class Subscription {
     await verifier.prefetchLeaves(round, source).catch(ignoreEndpointError);
     await verifier.verifyPastHeader(round, source);
     this.#checkTrust();
-    let parent = this.#lastHeader;
-    for (const header of [...bases, round]) {
-      if (parent === undefined) checkFirstFrom(header, nextRound);
-      else checkExtends(header, parent);
-      checkHash(header);
-      parent = header;
-    }
+    if (followsBase && round.previous_round >= nextRound) return verifier.verifyResults(answer, source);
+    if (this.#lastHeader === undefined) checkFirstFrom(round, nextRound);
+    else checkExtends(round, this.#lastHeader);
     return verifier.verifyResults(answer, source);
   }
 
-  /** Yields those of the verified `bases` whose certificates any endpoint has. */
-  async *#readBases(bases: Round[], signal: Signal): AsyncGenerator<Snapshot, void> {
-    const { pairs } = this.options;
-    for (const base of bases) {
-      const snapshot = await this.context.reader.getRound(base.round, { pairs }, signal).catch((error: unknown) => {
-        if (!(error instanceof UnknownError)) throw error;
-      });
-      this.#lastHeader = base;
-      if (snapshot) yield pairs ? snapshot.selectPairs(pairs) : snapshot;
+  /** Yields the rounds from `#nextRound` up to `lastRound` whose certificates any endpoint has. */
+  async *#readGap(lastRound: number, signal: Signal): AsyncGenerator<Snapshot, void> {
+    for (let from = this.#nextRound; from !== undefined && from <= lastRound; from = this.#nextRound) {
+      const limit = Math.min(lastRound - from + 1, MAX_RANGE_ROUNDS);
+      for (const snapshot of await this.reader.getRounds(from, limit, this.options.pairs, signal)) {
+        if (snapshot.round > lastRound) return;
+        this.#checkTrust();
+        this.#lastHeader = snapshot.header;
+        yield snapshot;
+      }
     }
   }
 
   #isReturnDue({ endpoint }: Source): boolean {
-    return performance.now() >= this.#nextReturnTimeMs && this.context.pool.hasPreferredEndpoint(endpoint);
+    return performance.now() >= this.#nextReturnTimeMs && this.reader.pool.hasPreferredEndpoint(endpoint);
   }
 
   #scheduleNextReturn(): void {
@@ -194,7 +177,7 @@ export class Subscription {
 
   /** Returns the next verified round of a connection, and how long the endpoint took to send it. */
   async #receiveRound(source: Source, scope: RequestScope, events: EventReader, minRound: number, minTimeoutMs: number) {
-    const { polls } = this.context;
+    const { polls } = this.reader;
     const startTimeMs = performance.now();
     let deadlineMs = startTimeMs + Math.max(this.#getRoundTimeoutMs(), minTimeoutMs);
     scope.startTimeout(deadlineMs - startTimeMs);
@@ -216,17 +199,22 @@ export class Subscription {
 
     try {
       const isOrdered = this.#nextRound !== undefined && this.options.skipsBacklog !== true;
-      const bases: Round[] = [];
+      let followsBase = false;
       for (;;) {
         const data = await events.readEvent();
         const waitMs = performance.now() - startTimeMs;
         const round = parseResponse(roundSchema, data, "stream event");
+        followsBase ||= isUncertified(round);
         // A connection for the latest round can begin with the one that was yielded last.
-        if (!isOrdered && (isUncertified(round) || round.hash === this.#lastHeader?.hash)) continue;
-        if (isUncertified(round) && bases.push({ ...round, prices: [] }) <= MAX_CONSECUTIVE_BASE_COUNT) continue;
+        if (isUncertified(round) || (!isOrdered && round.hash === this.#lastHeader?.hash)) continue;
         // The deadline also covers the handovers and committees that the round needs. Those that arrive in time stay verified.
-        const snapshot = await this.#verifyEvent(bases, round, { endpoint: source.endpoint, signal: scope.signal }, minRound);
-        return { bases, snapshot, isFlaggedStale: round.stale === true, waitMs };
+        const snapshot = await this.#verifyEvent(
+          round,
+          followsBase,
+          { endpoint: source.endpoint, signal: scope.signal },
+          minRound,
+        );
+        return { snapshot, isFlaggedStale: round.stale === true, waitMs };
       }
     } finally {
       clearInterval(interval);
@@ -236,7 +224,7 @@ export class Subscription {
 
   /** Returns if the subscription should connect anew although the endpoint has not failed. */
   async *#readConnection(source: Source): AsyncGenerator<Snapshot, void> {
-    const { verifier, polls, reader, listings } = this.context;
+    const { verifier, polls, listings } = this.reader;
     const { genesis } = verifier;
     const { pairs, skipsBacklog } = this.options;
     const minRound = verifier.trust.newestRound;
@@ -251,13 +239,7 @@ export class Subscription {
       for (let isFirstEvent = true; ; isFirstEvent = false) {
         const wasBehind = polls.hasAlternative(this.#nextRound ?? Infinity);
         const minTimeoutMs = isFirstEvent ? source.endpoint.requestTimeoutMs : 0;
-        const { bases, snapshot, isFlaggedStale, waitMs } = await this.#receiveRound(
-          source,
-          scope,
-          events,
-          minRound,
-          minTimeoutMs,
-        );
+        const { snapshot, isFlaggedStale, waitMs } = await this.#receiveRound(source, scope, events, minRound, minTimeoutMs);
         if (!snapshot.hasResults(pairs)) {
           this.#omittedPairs = this.#omittedPairs.filter((pair) => !snapshot.isListed(pair));
           return;
@@ -265,16 +247,16 @@ export class Subscription {
 
         if (isFirstEvent && from === undefined) await polls.checkNotSuperseded(snapshot, source);
         await listings.prepareSnapshot(snapshot, pairs, source.signal);
-        yield* this.#readBases(bases, source.signal);
+        if (!skipsBacklog) yield* this.#readGap(snapshot.previousRound, source.signal);
         this.#checkTrust();
 
         const isOld = snapshot.ageMs > genesis.maxAgeMs;
         lagTimeMs = wasBehind && polls.hasAlternative(snapshot.round + 1) ? lagTimeMs + waitMs : 0;
         this.#lastHeader = snapshot.header;
         this.#yieldedCount++;
-        if (!isOld && !isFlaggedStale) this.context.pool.recordSuccess(source.endpoint);
+        if (!isOld && !isFlaggedStale) this.reader.pool.recordSuccess(source.endpoint);
         // Old rounds do not advance the root of trust. The next round reports a fork or an expiry that the refresh meets.
-        reader.refreshAgingCheckpoint();
+        this.reader.refreshAgingCheckpoint();
         yield pairs !== undefined && this.#omittedPairs.length > 0 ? snapshot.selectPairs(pairs) : snapshot;
         this.#reconnection?.notifyWaiters();
         this.#reconnection = undefined;

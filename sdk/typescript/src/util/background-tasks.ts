@@ -1,4 +1,4 @@
-import { runWithTimeout, sleep } from "./cancellation.js";
+import { raceTimeout, runWithTimeout } from "./cancellation.js";
 
 /** Runs at most one task per key. No caller ends a task or the wait for it, so callers with short deadlines complete both together. */
 export class BackgroundTasks<Key, Value> {
@@ -13,7 +13,7 @@ export class BackgroundTasks<Key, Value> {
       const value = runWithTimeout(undefined, this.timeoutMs, task)
         .catch(() => undefined)
         .finally(() => this.#promptValues.delete(key));
-      promptValue = Promise.race([value, sleep(maxWaitMs, undefined, value).then(() => undefined)]);
+      promptValue = raceTimeout(value, maxWaitMs);
       this.#promptValues.set(key, promptValue);
     }
     return promptValue;

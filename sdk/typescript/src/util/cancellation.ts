@@ -111,5 +111,9 @@ export async function sleep(durationMs: number, signal: Signal, interruption?: P
   });
 }
 
+/** Resolves as `promise`, which must not reject, or to undefined after `timeoutMs`. */
+export const raceTimeout = <Value>(promise: Promise<Value>, timeoutMs: number) =>
+  Promise.race([promise, sleep(timeoutMs, undefined, promise).then(() => undefined)]);
+
 /** Returns a random duration from half of `durationMs` up to it, so that clients do not retry in step. */
 export const addJitter = (durationMs: number) => durationMs * (0.5 + Math.random() / 2);

@@ -47,7 +47,7 @@ export class UnknownError extends OracleError {
   readonly code = "unknown";
   constructor(
     readonly round: number,
-    /** The first round after the restart. Undefined if `round` is the restart's base, whose certificate no endpoint has supplied. */
+    /** The first round after the restart. Undefined if the cause is a base whose certificate no endpoint has supplied. */
     readonly nextRound: number | undefined,
   ) {
     super(`round ${round} is unknown since a restart of the network`);
