@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -14,8 +15,13 @@ import (
 
 const (
 	stopCheckInterval  = 250 * time.Millisecond
-	maxListedLostPairs = 10
+	maxListedPairs = 10
 )
+
+// stopLimits are the losses that the operator accepts.
+type stopLimits struct {
+	maxLostPairs, maxUncertainPairs uint
+}
 
 func newOKToStopCommand() *cobra.Command {
 	var directory string
@@ -31,7 +37,10 @@ func newOKToStopCommand() *cobra.Command {
 	registerHomeFlag(command, &directory)
 	timeout := command.Flags().Duration("wait", 0, "repeat the check until it passes, for at most this long")
 	otherNames := command.Flags().StringSlice("with", nil, "`name` of another member that stops at the same time (repeatable)")
-	maxLostPairs := command.Flags().Uint("max-lost-pairs", 0, "the `number` of pairs that may lose their price or bounds")
+	var limits stopLimits
+	command.Flags().UintVar(&limits.maxLostPairs, "max-lost-pairs", 0, "the `number` of pairs that may lose their bounds")
+	command.Flags().UintVar(&limits.maxUncertainPairs, "max-uncertain-pairs", 0,
+		"the `number` of pairs that may lose their firm price, and keep their bounds")
 	command.RunE = func(*cobra.Command, []string) error {
 		if *timeout < 0 {
 			return fmt.Errorf("--wait is %s, expected 0 or a positive duration", *timeout)
@@ -43,11 +52,11 @@ func newOKToStopCommand() *cobra.Command {
 		for deadline := time.Now().Add(*timeout); ; {
 			impact, err := validator.PredictStopImpact(command.Context(), *otherNames)
 			if err == nil {
-				err = checkStopImpact(impact, *maxLostPairs)
+				err = checkStopImpact(impact, limits)
 			}
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "OK to stop: by round %d, the other members have spare weight %d, and %s.\n",
-					impact.Round, impact.SpareWeight, describeLostPairs(impact.LostPairs))
+					impact.Round, impact.SpareWeight, describePairImpact(impact))
 				return nil
 			}
 			if time.Now().After(deadline) || !ctxtime.Sleep(command.Context(), stopCheckInterval) {
@@ -67,7 +76,7 @@ func newAdminClient(directory string) (*admin.Client, error) {
 	return admin.NewClient(directory), loaded.RequireRole(home.RoleValidator)
 }
 
-func checkStopImpact(impact *admin.StopImpact, maxLostPairs uint) error {
+func checkStopImpact(impact *admin.StopImpact, limits stopLimits) error {
 	suffix := ""
 	if len(impact.UnreadyMembers) > 0 {
 		suffix = "; absent, fenced or just restarted: " + strings.Join(impact.UnreadyMembers, ", ")
@@ -75,19 +84,27 @@ func checkStopImpact(impact *admin.StopImpact, maxLostPairs uint) error {
 	switch {
 	case impact.SpareWeight < 0:
 		return fmt.Errorf("a quorum would need weight %d more%s", -impact.SpareWeight, suffix)
-	case uint(len(impact.LostPairs)) > maxLostPairs:
-		return fmt.Errorf("by round %d, %s%s", impact.Round, describeLostPairs(impact.LostPairs), suffix)
+	case uint(len(impact.LostPairs)) > limits.maxLostPairs || uint(len(impact.UncertainPairs)) > limits.maxUncertainPairs:
+		return fmt.Errorf("by round %d, %s%s", impact.Round, describePairImpact(impact), suffix)
 	}
 	return nil
 }
 
-func describeLostPairs(pairs []string) string {
-	if len(pairs) == 0 {
-		return "no pair would lose its price or bounds"
+func describePairImpact(impact *admin.StopImpact) string {
+	var parts []string
+	if len(impact.LostPairs) > 0 {
+		parts = append(parts, describePairs(impact.LostPairs, "their bounds"))
 	}
-	list := strings.Join(pairs[:min(len(pairs), maxListedLostPairs)], ", ")
-	if len(pairs) > maxListedLostPairs {
+	if len(impact.UncertainPairs) > 0 {
+		parts = append(parts, describePairs(impact.UncertainPairs, "only their firm price"))
+	}
+	return cmp.Or(strings.Join(parts, ", and "), "no pair would lose its price or bounds")
+}
+
+func describePairs(pairs []string, loss string) string {
+	list := strings.Join(pairs[:min(len(pairs), maxListedPairs)], ", ")
+	if len(pairs) > maxListedPairs {
 		list += ", ..."
 	}
-	return fmt.Sprintf("%d of the pairs would lose their price or bounds (%s)", len(pairs), list)
+	return fmt.Sprintf("%d of the pairs would lose %s (%s)", len(pairs), loss, list)
 }

@@ -9,11 +9,14 @@ import (
 )
 
 func TestStopNeedsAQuorumAndAtMostTheAllowedLostPairs(t *testing.T) {
-	require.NoError(t, checkStopImpact(&admin.StopImpact{}, 0))
-	impact := &admin.StopImpact{Round: 7, LostPairs: []string{"A-B", "C-D"}, UnreadyMembers: []string{"bob"}}
-	require.NoError(t, checkStopImpact(impact, 2))
-	require.EqualError(t, checkStopImpact(impact, 1),
-		"by round 7, 2 of the pairs would lose their price or bounds (A-B, C-D); absent, fenced or just restarted: bob")
+	require.NoError(t, checkStopImpact(&admin.StopImpact{}, stopLimits{}))
+	impact := &admin.StopImpact{Round: 7, LostPairs: []string{"A-B", "C-D"}, UncertainPairs: []string{"E-F"}, UnreadyMembers: []string{"bob"}}
+	sufficient := stopLimits{maxLostPairs: 2, maxUncertainPairs: 1}
+	require.NoError(t, checkStopImpact(impact, sufficient))
+	for _, limits := range []stopLimits{{maxLostPairs: 1, maxUncertainPairs: 9}, {maxLostPairs: 9}} {
+		require.EqualError(t, checkStopImpact(impact, limits), "by round 7, 2 of the pairs would lose their bounds (A-B, C-D), "+
+			"and 1 of the pairs would lose only their firm price (E-F); absent, fenced or just restarted: bob")
+	}
 	impact.SpareWeight = -3
-	require.ErrorContains(t, checkStopImpact(impact, 2), "a quorum would need weight 3 more")
+	require.ErrorContains(t, checkStopImpact(impact, sufficient), "a quorum would need weight 3 more")
 }

@@ -93,8 +93,11 @@ func computeStopImpact(
 		return stopping.Has(reveal.Member) || !ready.Has(reveal.Member)
 	})
 	for pair, predicted := range chain.ComputeResults(committee, remaining) {
-		if actual := round.Results[pair]; actual.IsPriced() && !predicted.IsPriced() || actual.HasBounds() && !predicted.HasBounds() {
+		switch actual := round.Results[pair]; {
+		case (actual.HasBounds() || actual.IsPriced()) && !predicted.HasBounds():
 			impact.LostPairs = append(impact.LostPairs, committee.Pairs[pair])
+		case actual.IsPriced() && !predicted.IsPriced():
+			impact.UncertainPairs = append(impact.UncertainPairs, committee.Pairs[pair])
 		}
 	}
 	return impact

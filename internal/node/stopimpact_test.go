@@ -57,13 +57,27 @@ func TestStopLosesThePairsOnWhichAReadyMemberAbstains(t *testing.T) {
 		computeStopImpact(committee, round, transcript.Reveals, newMemberSet(4, 0, 1), newMemberSet(4, 3)))
 }
 
+func TestStopMakesThePairsUncertainOnWhichAReadyMemberHasWideBounds(t *testing.T) {
+	builder := chaintest.NewBuilder(4, 2, 1)
+	round, transcript := builder.Extend(chaintest.Options{Bounds: func(member, pair int) chain.Bounds {
+		if member == 3 && pair == 1 {
+			return chain.Bounds{Lower: 70, Upper: 70}
+		}
+		return chain.Bounds{}
+	}})
+	committee, all := builder.Tip.Committee, newMemberSet(4, 0, 1, 2, 3)
+
+	require.Equal(t, &admin.StopImpact{Round: 1}, computeStopImpact(committee, round, transcript.Reveals, all, newMemberSet(4, 3)))
+	require.Equal(t, &admin.StopImpact{Round: 1, UncertainPairs: committee.Pairs[1:]},
+		computeStopImpact(committee, round, transcript.Reveals, all, newMemberSet(4, 0)))
+}
+
 func TestStopImpactNeedsACurrentRoundOfASettledCommittee(t *testing.T) {
 	f := newMemberFixture(t, chaintest.NewBuilder(4, 3, time.Now().Add(-time.Hour).UnixMilli()), 0)
 	f.start()
 	predictAfter := func(options chaintest.Options, otherNames ...string) (*admin.StopImpact, error) {
 		round, transcript := f.builder.Extend(options)
-		f.machine.emit(&replica.Output{Rounds: []replica.Published{{Round: round, Transcript: transcript}}, Messages: newEnvelopes(0)})
-		receiveFrom(t, f.peer.received)
+		f.performOutput(&replica.Output{Rounds: []replica.Published{{Round: round, Transcript: transcript}}})
 		return admin.NewClient(f.home.Directory).PredictStopImpact(t.Context(), otherNames)
 	}
 

@@ -14,8 +14,10 @@ type StopImpact struct {
 	SpareWeight int64 `json:"spare_weight"`
 	// UnreadyMembers leaves out the members that are to stop.
 	UnreadyMembers []string `json:"unready_members"`
-	// LostPairs have a firm price or bounds in Round, which they lack with the reveals of the ready members alone.
+	// LostPairs have bounds in Round, which they lack with the reveals of the ready members alone.
 	LostPairs []string `json:"lost_pairs"`
+	// UncertainPairs would keep their bounds, and lose their firm price.
+	UncertainPairs []string `json:"uncertain_pairs"`
 }
 
 // PredictStopImpact assumes that the members called otherNames stop too. It fails if the node has no current round to go by.
