@@ -80,6 +80,11 @@ func withShortClockSkew(spec *devnet.Spec) {
 	}
 }
 
+// withGateway adds a gateway as the last node.
+func withGateway(spec *devnet.Spec) {
+	spec.Nodes = append(spec.Nodes, devnet.NodeSpec{Role: home.RoleGateway})
+}
+
 // newCluster starts no node.
 func newCluster(t *testing.T, memberCount, standbyCount int, options ...clusterOption) *cluster {
 	marketConfig := market.DefaultConfig()
@@ -95,20 +100,28 @@ func newCluster(t *testing.T, memberCount, standbyCount int, options ...clusterO
 			nodes[id].Weight = 1
 		}
 	}
-	reservation, err := devnet.ReservePorts(1 + devnet.PortsPerNode*len(nodes))
-	require.NoError(t, err)
-	t.Cleanup(reservation.Release)
-	devnet.AssignPorts(nodes, reservation.Ports[1:])
-	c := &cluster{t: t, processes: make([]*devnet.Process, len(nodes)), sparePort: reservation.Ports[0]}
 	spec := &devnet.Spec{
 		GenesisTimeMs: time.Now().UnixMilli(), Period: *period, EpochRounds: 4, Pairs: market.Pairs(*pairCount),
 		Nodes: nodes, AddressSequence: 1,
-		NewCommand: func(node devnet.Node) []string { return []string{executable, "node", "--home", node.HomeDirectory} },
-		Configure:  func(id int, config *home.Config) { config.Feed = marketConfig.FeedConfig(marketServer.URL, id) },
+		NewCommand: func(node devnet.Node) []string {
+			command := map[home.Role]string{home.RoleValidator: "node", home.RoleGateway: "gateway"}[node.Role]
+			return []string{executable, command, "--home", node.HomeDirectory}
+		},
+		Configure: func(id int, config *home.Config) {
+			if config.Role == home.RoleValidator {
+				config.Feed = marketConfig.FeedConfig(marketServer.URL, id)
+			}
+		},
 	}
 	for _, applyOption := range options {
 		applyOption(spec)
 	}
+
+	reservation, err := devnet.ReservePorts(1 + devnet.PortsPerNode*len(spec.Nodes))
+	require.NoError(t, err)
+	t.Cleanup(reservation.Release)
+	devnet.AssignPorts(spec.Nodes, reservation.Ports[1:])
+	c := &cluster{t: t, processes: make([]*devnet.Process, len(spec.Nodes)), sparePort: reservation.Ports[0]}
 	c.Network, err = devnet.Generate(t.TempDir(), spec)
 	require.NoError(t, err)
 	c.supervisor, err = devnet.NewSupervisor()
@@ -189,8 +202,8 @@ func (c *cluster) readUntil(id int, description string, isLast func(*client.Snap
 		for _, snapshot := range snapshots {
 			header := &snapshot.Header
 			require.Greater(c.t, header.Round, parent.Round)
-			// A subscription omits the base of a restart if that has no certificate.
-			if !header.FollowsRestart() {
+			// A subscription omits the base of a restart if that has no certificate. A base that hands over starts no incarnation.
+			if header.PreviousRound == parent.Round || !header.FollowsRestart() && header.CommitteeHash == parent.NextCommitteeHash {
 				require.NoError(c.t, header.CheckParent(parent))
 			}
 			c.recorder.checkHeader(c.Manifest.Nodes[id].APIURL, header)

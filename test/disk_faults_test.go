@@ -151,7 +151,7 @@ func (c *cluster) requireProgressAfterAcceptance(all ...int) {
 }
 
 // injectDiskFault applies a random fault to the disks of affected, at a random step of getRound(), and waits for the recovery.
-// The other nodes crash too in half of the calls.
+// The other nodes crash too in half of the calls, and some crash again during the recovery in a third.
 func (c *cluster) injectDiskFault(random *rand.Rand, all, affected []int, getRound func() uint64) {
 	fault, killed := diskFaults[random.IntN(len(diskFaults))], affected
 	if random.IntN(2) == 0 {
@@ -168,13 +168,27 @@ func (c *cluster) injectDiskFault(random *rand.Rand, all, affected []int, getRou
 	c.t.Logf("round %d: %s on %v, of the killed nodes %v", round, fault.name, affected, killed)
 	c.runInHomes(fault.damageScript, affected...)
 	// An intact node must be reachable, or a lost handover is outside the assumptions.
-	for _, id := range killed {
-		if !slices.Contains(affected, id) {
-			c.start(id)
-			c.waitForStatus(id, "any status", func(*client.Status) bool { return true })
+	var suppliedRound uint64
+	for _, id := range all {
+		if slices.Contains(affected, id) {
+			continue
 		}
+		if slices.Contains(killed, id) {
+			c.start(id)
+		}
+		c.waitForStatus(id, "any status", func(status *client.Status) bool {
+			suppliedRound = max(suppliedRound, status.LatestRound)
+			return true
+		})
 	}
 	c.start(affected...)
+	if random.IntN(3) == 0 {
+		time.Sleep(time.Duration(random.Int64N(int64(2 * c.Genesis.Period()))))
+		crashed := affected[:1+random.IntN(len(affected))]
+		c.kill(crashed...)
+		c.t.Logf("killed %v again before round %d", crashed, c.getNextRound())
+		c.start(crashed...)
+	}
 
 	isWithinBudget := 3*len(affected) < len(all)
 	if fault.canLoseLog && !isWithinBudget {
@@ -184,23 +198,32 @@ func (c *cluster) injectDiskFault(random *rand.Rand, all, affected []int, getRou
 	}
 	truncated := c.listTruncatedRounds(all...)
 	c.t.Logf("truncated rounds: %v", truncated)
-	if isWithinBudget && fault.saveScript == "" {
-		require.Subset(c.t, earlierTruncated, truncated)
+	for _, number := range truncated {
+		if !slices.Contains(earlierTruncated, number) {
+			require.False(c.t, isWithinBudget, "round %d is truncated within the fault budget", number)
+			require.Greater(c.t, number, suppliedRound, "an intact member has held the truncated round")
+		}
 	}
 }
 
 func TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
-		reader := c.newClient(all...)
+		gatewayID := len(all)
+		c.start(gatewayID)
+		reader, gatewayReader := c.newClient(all...), c.newClient(gatewayID)
 		for range faultsPerSeed {
 			c.injectDiskFault(random, all, drawSubset(random, len(all), len(all)), func() uint64 {
 				c.requireLatestRead(reader)
+				c.requireLatestRead(gatewayReader)
 				return c.getNextRound()
 			})
 		}
 		c.requireLatestRead(reader)
-	}, withShortClockSkew)
+		c.requireLatestRead(gatewayReader)
+		c.listTruncatedRounds(gatewayID)
+		c.requireNoForkAlarm(gatewayID)
+	}, withShortClockSkew, withGateway)
 }
 
 func TestDiskFaultsAroundHandoversContradictNoAnswer(t *testing.T) {
