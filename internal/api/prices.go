@@ -144,6 +144,12 @@ func (s *Server) loadLastPriced(ctx context.Context, pair string, newest selecte
 	}
 	selected, isListed := selectedRound{age: newest.age}, newest.committee.FindPair(pair) >= 0
 	err := findUpTo(newest.Header.Height)
+	if former := newest.committee.FindFormerPair(pair); err == nil && former != nil {
+		var endings []chain.CertifiedHeader
+		if endings, err = s.store.ListHandovers(former.CommitteeHash, 1); len(endings) > 0 {
+			selected.extraFields = fmt.Appendf(nil, `,"last_listed_round":%d`, endings[0].Round)
+		}
+	}
 	if errors.Is(err, store.ErrNotFound) {
 		index, indexErr := s.history.loadIndex(ctx)
 		if indexErr != nil {

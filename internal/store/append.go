@@ -13,7 +13,9 @@ func (s *Store) Append(rounds ...*chain.Round) error {
 	if len(rounds) == 0 {
 		return nil
 	}
-	s.recordTailFork(rounds)
+	if err := s.saveContradictedTail(rounds); err != nil {
+		return err
+	}
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
 	current := s.tip.Load()

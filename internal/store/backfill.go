@@ -76,6 +76,9 @@ func (s *Store) verifyRounds(rounds []*chain.Round, committees []*chain.Committe
 			return fmt.Errorf("%w: %w", ErrConflict, err)
 		}
 	}
+	if err := s.checkRestartBases(rounds); err != nil {
+		return err
+	}
 	first := rounds[0]
 	committee, err := getCommittee(first.Header.CommitteeHash)
 	if err != nil {
@@ -83,6 +86,28 @@ func (s *Store) verifyRounds(rounds []*chain.Round, committees []*chain.Committe
 	}
 	return errors.Join(first.Header.VerifyLink(s.segments.networkID, committee, &first.Certificate), first.CheckResults(committee),
 		chain.VerifyChain(chain.StandardVerifier{}, &first.Header, rounds[1:], getCommittee))
+}
+
+// checkRestartBases rejects the certificate of a restart for a round whose child follows none. Retired keys could otherwise
+// make any round of their term unknown. The child of a handover does not show a restart of the former committee.
+func (s *Store) checkRestartBases(rounds []*chain.Round) error {
+	for position, round := range rounds {
+		header := &round.Header
+		if round.IsCertified() || header.IsHandover() || header.Height == s.LatestHeight() {
+			continue
+		}
+		leaf, err := s.tree.ReadLeaf(header.HistorySize())
+		if position+1 < len(rounds) {
+			leaf, err = rounds[position+1].Header.ParentLeaf(), nil
+		}
+		if err == nil && leaf != chain.HashHistoryLeaf(header.Hash(), true) {
+			err = fmt.Errorf("round %d is no base of a restart, and its certificate %w", header.Round, ErrConflict)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *Store) storeNamedCommittees(rounds []*chain.Round, committees []*chain.Committee) error {

@@ -2,17 +2,20 @@ package store
 
 import (
 	"flag"
+	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/store/disk"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
@@ -39,13 +42,48 @@ func BenchmarkAppend(b *testing.B) {
 	reportPercentiles(b, durations)
 }
 
-// BenchmarkHistory evicts the store from the page cache before every timed operation.
-func BenchmarkHistory(b *testing.B) {
-	builder, directory, random := chaintest.NewBuilder(120, 400, 1), b.TempDir(), rand.New(rand.NewPCG(3, 4))
-	options := Options{Genesis: builder.Tip.Genesis}
-	store, err := Open(directory, options)
-	require.NoError(b, err)
-	generator := newRoundGenerator(builder)
+// BenchmarkMigration times the first start on a store of format 1 with 120 members and 400 pairs, a later one, and LoadTip.
+// One pair has had no price since the first round, which is the worst case of LoadTip. All files start outside the page cache.
+func BenchmarkMigration(b *testing.B) {
+	builder, directory := chaintest.NewFormat1Builder(120, 400, 1), b.TempDir()
+	options := Options{Genesis: builder.Tip.Genesis, Logger: slog.New(slog.DiscardHandler)}
+	store := openIdleStore(b, directory, options)
+	appendHistory(b, store, newRoundGenerator(builder))
+	measure := func(unit string, operation func()) {
+		evictFiles(b, directory)
+		start := time.Now()
+		operation()
+		b.ReportMetric(time.Since(start).Seconds(), unit)
+	}
+	for b.Loop() {
+		require.NoError(b, store.Close())
+		for _, name := range []string{historyTreeName, "manifest.0", "manifest.1"} {
+			require.NoError(b, os.Remove(filepath.Join(directory, name)))
+		}
+		measure("first-open-s", func() { store = openIdleStore(b, directory, options) })
+		require.NoError(b, store.Close())
+		measure("later-open-s", func() { store = openIdleStore(b, directory, options) })
+		measure("load-tip-s", func() {
+			loaded, err := store.LoadTip(b.Context())
+			require.NoError(b, err)
+			require.Equal(b, uint64(1), loaded.History.LastPricedRounds[399])
+		})
+	}
+	require.NoError(b, store.Close())
+}
+
+func evictFiles(b *testing.B, directory string) {
+	require.NoError(b, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return disk.SyncAndEvict(path, 0)
+	}))
+}
+
+// appendHistory appends the number of rounds that the flag names.
+func appendHistory(b *testing.B, store *Store, generator *roundGenerator) {
+	random := rand.New(rand.NewPCG(3, 4))
 	for remaining := *historyLength; remaining > 0; remaining -= 1000 {
 		batch := make([]*chain.Round, min(remaining, 1000))
 		for index := range batch {
@@ -58,15 +96,22 @@ func BenchmarkHistory(b *testing.B) {
 		}
 		require.NoError(b, store.Append(batch...))
 	}
+}
+
+// BenchmarkHistory evicts the store from the page cache before every timed operation.
+func BenchmarkHistory(b *testing.B) {
+	builder, directory, random := chaintest.NewBuilder(120, 400, 1), b.TempDir(), rand.New(rand.NewPCG(3, 4))
+	options := Options{Genesis: builder.Tip.Genesis}
+	store, err := Open(directory, options)
+	require.NoError(b, err)
+	generator := newRoundGenerator(builder)
+	appendHistory(b, store, generator)
 	measure := func(name string, operation func(b *testing.B)) {
 		b.Run(name, func(b *testing.B) {
 			var durations []time.Duration
 			for b.Loop() {
 				b.StopTimer()
-				file, err := os.Open(store.segments.getPath((*store.segments.sorted.Load())[0]))
-				require.NoError(b, err)
-				require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
-				require.NoError(b, file.Close())
+				evictFiles(b, store.segments.directory)
 				b.StartTimer()
 				start := time.Now()
 				operation(b)

@@ -1,11 +1,11 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
-	"sort"
 	"sync"
 
 	"github.com/pico-markets/oracle/chain"
@@ -45,30 +45,64 @@ func (c *committeeCache) add(committee *chain.Committee) {
 }
 
 // Committee returns the genesis committee or a stored one, or ErrNotFound or ErrDamaged.
+// The loss of a committee of the chain starts its repair.
 func (s *Store) Committee(hash chain.Hash) (*chain.Committee, error) {
+	committee, err := s.readCommittee(hash)
+	if isLost(err) {
+		s.handovers.previousHashes.Delete(hash)
+		s.committeeMissed.Notify()
+	}
+	return committee, err
+}
+
+// readCommittee is Committee without the repair.
+func (s *Store) readCommittee(hash chain.Hash) (*chain.Committee, error) {
 	if committee := s.getCachedCommittee(hash); committee != nil {
 		return committee, nil
 	}
 	return s.loadCommittee(hash)
 }
 
-// GetCommitteeOfRound returns the committee of a stored header. If that is lost, it reports the round that
-// hands over to it as damaged, because peers send the document with that round.
+// GetCommitteeOfRound is Committee for a stored header. It reports a loss before it returns.
 func (s *Store) GetCommitteeOfRound(header *chain.Header) (*chain.Committee, error) {
 	committee, err := s.Committee(header.CommitteeHash)
-	if firstHeight := s.FirstHeight(); isLost(err) && header.Height >= firstHeight {
-		offset := sort.Search(int((header.Height-firstHeight)/2), func(offset int) bool {
-			round, err := s.RoundAtHeight(firstHeight + 2*uint64(offset))
-			return err == nil && slices.Contains(ListCommitteeHashes(&round.Header), header.CommitteeHash)
-		})
-		s.reportDamage(firstHeight/2+uint64(offset), err)
+	if isLost(err) {
+		s.reportLostCommittee(header.CommitteeHash, err, func(later *chain.Header) bool { return later.Height >= header.Height })
 	}
 	return committee, err
 }
 
+// reportLostAncestor follows previous_hash from the active committee, and reports the first one that is lost.
+// It reads only committees that it has not read before or that a read has missed since, so an invented hash costs no I/O.
+func (s *Store) reportLostAncestor(context.Context) error {
+	var successors []chain.Hash
+	for hash := s.LatestHeader().NextCommitteeHash; hash != s.options.Genesis.Committee.Hash(); {
+		previousHash, err := s.getPreviousCommitteeHash(hash)
+		if err != nil {
+			s.reportLostCommittee(hash, err, func(later *chain.Header) bool { return slices.Contains(successors, later.NextCommitteeHash) })
+			return ignoreAbsence(err)
+		}
+		successors, hash = append(successors, hash), previousHash
+	}
+	return nil
+}
+
+// reportLostCommittee reports the first stored round that names a committee as damaged, because peers send the document
+// with that round. isLater must hold for all rounds after the committee's term, and for none before it.
+func (s *Store) reportLostCommittee(hash chain.Hash, cause error, isLater func(*chain.Header) bool) {
+	isNamed := func(header *chain.Header) bool { return slices.Contains(ListCommitteeHashes(header), hash) }
+	first, err := s.findFirstRound(s.tip.Load(), func(header *chain.Header) bool { return isNamed(header) || isLater(header) })
+	if err == nil && isNamed(&first.Header) {
+		s.reportDamage(first.Header.Height/2, cause)
+	} else if s.lastMissedAncestor.Swap(hash) != hash {
+		// The term lies in a gap, and FindCommitteeWithoutHandover returns the successor.
+		s.damageFound.Notify()
+	}
+}
+
 // PutCommittee returns once committee is durable.
 func (s *Store) PutCommittee(committee *chain.Committee) error {
-	if _, err := s.Committee(committee.Hash()); !isLost(err) {
+	if _, err := s.readCommittee(committee.Hash()); !isLost(err) {
 		return err
 	}
 	s.committeeWriteCount.Add(1)

@@ -72,3 +72,6 @@ var (
 	errOtherBranch = fmt.Errorf("%w: its leaf names another header", ErrDamaged)
 	errUnlinked    = fmt.Errorf("%w: no hash links it to the newest stored round", ErrDamaged)
 )
+
+// errUnlinkedBeforeGap is the ErrMissing of an intact record whose leaf only a peer can supply.
+var errUnlinkedBeforeGap = fmt.Errorf("the header that links it to the newest stored round %w", ErrMissing)

@@ -40,13 +40,6 @@ func newFileWriter(temporaryDirectory string, syncFile func(*os.File) error) (*f
 	return &fileWriter{temporaryDirectory: temporaryDirectory, syncFile: syncFile}, err
 }
 
-func (w *fileWriter) createTemporaryDirectory() (string, error) {
-	if err := disk.MakeDirectory(w.temporaryDirectory); err != nil {
-		return "", err
-	}
-	return os.MkdirTemp(w.temporaryDirectory, temporaryPrefix)
-}
-
 // writeSyncedFile replaces path, and returns once it is durable.
 func (w *fileWriter) writeSyncedFile(path string, payload []byte) error {
 	if err := errors.Join(disk.MakeDirectory(filepath.Dir(path)), disk.MakeDirectory(w.temporaryDirectory)); err != nil {
@@ -63,15 +56,16 @@ func (w *fileWriter) writeSyncedFile(path string, payload []byte) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return w.syncDirectory(filepath.Dir(path))
+	return w.syncPath(filepath.Dir(path))
 }
 
-func (w *fileWriter) syncDirectory(path string) error {
-	directory, err := os.Open(path)
+// syncPath makes a file's content, or a directory's entries, durable.
+func (w *fileWriter) syncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(w.syncFile(directory), directory.Close())
+	return errors.Join(w.syncFile(file), file.Close())
 }
 
 // readFile decodes a file that writeSyncedFile wrote. It returns ErrNotFound if there is none, and ErrDamaged if it is invalid.

@@ -44,7 +44,7 @@ func openFixture(t *testing.T, builder *chaintest.Builder) *fixture {
 	}
 	f.options.Now = func() time.Time { return time.UnixMilli(builder.Tip.Genesis.GenesisTimeMs) }
 	f.reopen()
-	t.Cleanup(func() { require.NoError(t, f.store.Close()) })
+	t.Cleanup(f.closeStore)
 	return f
 }
 
@@ -83,16 +83,78 @@ func (f *fixture) reopen() {
 func (f *fixture) openWithoutScrub() {
 	f.t.Helper()
 	require.NoError(f.t, f.store.Close())
-	var err error
-	f.store, err = openFiles(f.directory, f.options)
-	require.NoError(f.t, err)
-	f.store.stopBackground = func() {}
+	f.store = openIdleStore(f.t, f.directory, f.options)
+}
+
+// openIdleStore starts no background task.
+func openIdleStore(t testing.TB, directory string, options Options) *Store {
+	t.Helper()
+	store, err := openFiles(directory, options)
+	require.NoError(t, err)
+	store.stopBackground = func() {}
+	return store
+}
+
+// closeStore does nothing if it has closed the store before.
+func (f *fixture) closeStore() {
+	if f.store != nil {
+		require.NoError(f.t, f.store.Close())
+		f.store = nil
+	}
 }
 
 func (f *fixture) buildRound(options chaintest.Options) *chain.Round {
 	round, transcript := f.Extend(options)
 	f.rounds, f.transcripts = append(f.rounds, round), append(f.transcripts, transcript)
 	return round
+}
+
+func (f *fixture) buildRounds(count int) {
+	for range count {
+		f.buildRound(chaintest.Options{})
+	}
+}
+
+// restartChain drops the rounds after baseIndex from the chain, but not from the store. It returns the restart's certificate.
+func (f *fixture) restartChain(baseIndex int, incarnation uint64) chain.Certificate {
+	f.rounds, f.transcripts = slices.Clone(f.rounds[:baseIndex]), slices.Clone(f.transcripts[:baseIndex])
+	f.Tip = f.computeTip(f.rounds)
+	return f.Restart(incarnation)
+}
+
+// computeTip folds rounds from the genesis on.
+func (f *fixture) computeTip(rounds []*chain.Round) chain.Tip {
+	folded := f.Tip.Genesis.Tip()
+	for _, round := range rounds {
+		folded = folded.Extend(round, f.Committees[round.Header.NextCommitteeHash])
+	}
+	return folded
+}
+
+// buildWindow returns the leaves from start to end-1, as a peer would send them.
+func (f *fixture) buildWindow(start, end uint64) (window chain.HistoryWindow) {
+	for index := range end {
+		if leaf := f.rounds[index+1].Header.ParentLeaf(); index < start {
+			window.Frontier = window.Frontier.Append(index, leaf)
+		} else {
+			window.Leaves = append(window.Leaves, leaf)
+		}
+	}
+	return window
+}
+
+func (f *fixture) buildProof(treeSize, index uint64) chain.HistoryProof {
+	window := f.buildWindow(0, treeSize)
+	proof, err := window.Prove(treeSize, index)
+	require.NoError(f.t, err)
+	return proof
+}
+
+func (f *fixture) jumpToNewest() {
+	f.t.Helper()
+	f.putCommittees()
+	newest := f.rounds[len(f.rounds)-1]
+	require.NoError(f.t, f.store.JumpTo(newest, f.buildProof(newest.Header.HistorySize(), f.store.LatestHeader().HistorySize())))
 }
 
 func (f *fixture) appendRounds(options ...chaintest.Options) {
@@ -133,16 +195,16 @@ func (f *fixture) damageRound(index uint64) {
 	f.flipBit(f.store.segments.getPath(target), target.getOffset(index)+100)
 }
 
-// restore does what a node does after a start: scrub, repair one round at a time, and catch up.
+// restore does what a node does after a start: scrub, fetch one round after the checkpoint at a time, and catch up.
 func (f *fixture) restore() {
 	f.t.Helper()
 	for {
 		require.NoError(f.t, f.store.scrubHistory(context.Background()))
-		runs := f.store.listDamagedRuns()
-		if len(runs) == 0 {
+		gaps := slices.DeleteFunc(f.store.ListGaps(), func(gap Gap) bool { return gap.FirstHeight == 2 && !gap.IsDamaged })
+		if len(gaps) == 0 {
 			break
 		}
-		lastIndex := runs[len(runs)-1].Last
+		lastIndex := gaps[len(gaps)-1].LastHeight / 2
 		require.NoError(f.t, f.store.Backfill(f.rounds[lastIndex-1:lastIndex], slices.Collect(maps.Values(f.Committees))...))
 	}
 	f.putCommittees()

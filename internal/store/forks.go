@@ -55,8 +55,8 @@ func (s *Store) Forks() []*ForkError { return *s.forks.sorted.Load() }
 
 // RecordFork checks the header and certificate of an unverified round against the stored chain.
 // If the round is validly certified and contradicts it, both certificates are stored durably and
-// the error is a *ForkError. The error is nil if nothing contradicts the round, or if an operator
-// has resolved that fork. Any other error means that the round proves nothing.
+// the error is a *ForkError. The error is nil if nothing contradicts the round, if a restart has dropped it,
+// or if an operator has resolved that fork. Any other error means that the round proves nothing.
 func (s *Store) RecordFork(other *chain.Round) error {
 	latest, header := s.Latest(), &other.Header
 	if latest == nil {
@@ -66,7 +66,9 @@ func (s *Store) RecordFork(other *chain.Round) error {
 	if err != nil {
 		return err
 	}
-	if chain.CheckSameChain(&sameRound.Header, header) == nil || isDroppedBy(other, sameRound) {
+	// sameRound is the first round after such a restart. Only the committee that other names can drop it.
+	isDropped := isDroppedBy(other, sameRound) && sameRound.Header.CommitteeHash == header.NextCommitteeHash
+	if isDropped || chain.CheckSameChain(&sameRound.Header, header) == nil {
 		return nil
 	}
 	if isDroppedBy(sameRound, other) {

@@ -106,6 +106,8 @@ func (s *Store) StartAt(round *chain.Round) error {
 // The caller has verified the round with its own certificate, and stored its ListCommitteeHashes. proof is untrusted,
 // and must show the store's newest header in the history of round. For another branch, the error wraps chain.ErrNotAncestor.
 func (s *Store) JumpTo(round *chain.Round, proof chain.HistoryProof) error {
+	s.repairMutex.Lock()
+	defer s.repairMutex.Unlock()
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
 	header, current := &round.Header, s.tip.Load()
@@ -122,7 +124,8 @@ func (s *Store) JumpTo(round *chain.Round, proof chain.HistoryProof) error {
 	return s.appendAfterGap(current, round, proof)
 }
 
-// appendAfterGap requires appendMutex. proof is the verified one of the newest round, if there is any.
+// appendAfterGap requires appendMutex. If the store has a newest round, it also requires repairMutex,
+// and proof is the verified one of that round.
 func (s *Store) appendAfterGap(current *tip, round *chain.Round, proof chain.HistoryProof) error {
 	next, skipped := *current, newGap(current.index()+1, &round.Header)
 	if skipped.isEmpty() {
@@ -137,7 +140,9 @@ func (s *Store) appendAfterGap(current *tip, round *chain.Round, proof chain.His
 	}
 	next.record, next.gaps = nil, append(slices.Clip(current.gaps), skipped)
 	if err == nil {
-		err = s.updateManifest(func(m *manifest) { m.Gaps = next.gaps })
+		err = s.updateManifest(func(m *manifest) {
+			m.Gaps, m.SyncedLeafCount, m.MissingLeaves = next.gaps, current.index(), s.missingLeaves.list()
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("store round %d: %w", round.Header.Round, err)

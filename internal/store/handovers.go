@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -23,10 +24,8 @@ type handoverSet struct {
 
 // ListHandoversBefore returns, in order, the consecutive handovers from PutHandover that lead to a committee.
 func (s *Store) ListHandoversBefore(committeeHash chain.Hash) (handovers []chain.CertifiedHeader) {
-	s.handovers.mutex.Lock()
-	defer s.handovers.mutex.Unlock()
-	byNext := s.handovers.byNextCommittee
-	for handover := byNext[committeeHash]; handover != nil && len(handovers) < len(byNext); handover = byNext[handover.CommitteeHash] {
+	// PutHandover has checked that each step follows a previous_hash, so the loop ends.
+	for handover := s.getGapHandover(committeeHash); handover != nil; handover = s.getGapHandover(handover.CommitteeHash) {
 		handovers = append(handovers, *handover)
 	}
 	slices.Reverse(handovers)
@@ -58,8 +57,8 @@ func (s *Store) FindCommitteeWithoutHandover() (*chain.Committee, error) {
 			return nil, err
 		}
 		for committee.Hash() != firstHash {
-			previous, _ := s.Committee(committee.PreviousHash)
-			if previous == nil || s.handovers.get(committee.Hash()) == nil {
+			previous, _ := s.readCommittee(committee.PreviousHash)
+			if previous == nil || s.getGapHandover(committee.Hash()) == nil {
 				return committee, nil
 			}
 			committee = previous
@@ -68,10 +67,16 @@ func (s *Store) FindCommitteeWithoutHandover() (*chain.Committee, error) {
 	return nil, nil
 }
 
-func (h *handoverSet) get(nextHash chain.Hash) *chain.CertifiedHeader {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.byNextCommittee[nextHash]
+// getGapHandover returns the handover from PutHandover to a committee, or nil. Retired keys can sign another header than the
+// chain's, so it ignores one that a leaf has contradicted since.
+func (s *Store) getGapHandover(nextHash chain.Hash) *chain.CertifiedHeader {
+	s.handovers.mutex.Lock()
+	handover := s.handovers.byNextCommittee[nextHash]
+	s.handovers.mutex.Unlock()
+	if handover == nil || errors.Is(s.checkLeaf(&handover.Header), errOtherBranch) {
+		return nil
+	}
+	return handover
 }
 
 // ListHandovers returns up to limit consecutive handovers, from the one that ends the term of a committee. The list ends early
@@ -85,6 +90,7 @@ func (s *Store) ListHandovers(committeeHash chain.Hash, limit int) (handovers []
 		}
 		previousHash, err := s.getPreviousCommitteeHash(hash)
 		if err != nil {
+			s.committeeMissed.Notify()
 			return nil, err
 		}
 		successors, hash = append(successors, hash), previousHash
@@ -107,7 +113,7 @@ func (s *Store) getPreviousCommitteeHash(hash chain.Hash) (chain.Hash, error) {
 	if previousHash, isKnown := s.handovers.previousHashes.Load(hash); isKnown {
 		return previousHash.(chain.Hash), nil
 	}
-	committee, err := s.Committee(hash)
+	committee, err := s.readCommittee(hash)
 	if errors.Is(err, ErrNotFound) {
 		err = fmt.Errorf("committee %s %w", hash, ErrMissing)
 	}
@@ -125,7 +131,7 @@ func (s *Store) findHandover(current *tip, committees []chain.Hash) (*chain.Cert
 	if err == nil && round.Header.IsHandover() && round.Header.NextCommitteeHash == nextHash {
 		return new(chain.NewCertifiedHeader(round)), nil
 	}
-	if handover := s.handovers.get(nextHash); handover != nil {
+	if handover := s.getGapHandover(nextHash); handover != nil {
 		return handover, nil
 	}
 	return nil, cmp.Or(err, ErrMissing)
@@ -149,7 +155,7 @@ func (s *Store) PutHandover(handover *chain.CertifiedHeader, previous, next *cha
 	}
 	payload, err := json.Marshal(handover)
 	if err == nil {
-		err = s.files.writeSyncedFile(filepath.Join(s.directory, handoversDirectoryName, next.Hash().String()), payload)
+		err = s.files.writeSyncedFile(s.getHandoverPath(next.Hash()), payload)
 	}
 	if err != nil {
 		return fmt.Errorf("store the handover in round %d: %w", handover.Round, err)
@@ -158,6 +164,27 @@ func (s *Store) PutHandover(handover *chain.CertifiedHeader, previous, next *cha
 	s.handovers.mutex.Lock()
 	defer s.handovers.mutex.Unlock()
 	s.handovers.byNextCommittee[next.Hash()] = handover
+	return nil
+}
+
+func (s *Store) getHandoverPath(nextHash chain.Hash) string {
+	return filepath.Join(s.directory, handoversDirectoryName, nextHash.String())
+}
+
+// removeHandoversAfter durably removes the handovers above height. Another branch can activate the same committees in other rounds.
+func (s *Store) removeHandoversAfter(height uint64) error {
+	s.handovers.mutex.Lock()
+	defer s.handovers.mutex.Unlock()
+	for nextHash, handover := range s.handovers.byNextCommittee {
+		if handover.Height <= height {
+			continue
+		}
+		path := s.getHandoverPath(nextHash)
+		if err := cmp.Or(os.RemoveAll(path), s.files.syncPath(filepath.Dir(path))); err != nil {
+			return err
+		}
+		delete(s.handovers.byNextCommittee, nextHash)
+	}
 	return nil
 }
 

@@ -92,13 +92,17 @@ func (s *Store) reportTreeError(err error) error {
 	return err
 }
 
-// writeParentLeaves stores the hashes that consecutive, verified rounds show.
+// writeParentLeaves stores the hashes that consecutive, verified rounds show. It syncs them unless there is one round.
 func (s *Store) writeParentLeaves(rounds []*chain.Round) error {
 	leaves := make([]chain.Hash, len(rounds))
 	for position, round := range rounds {
 		leaves[position] = round.Header.ParentLeaf()
 	}
-	return s.writeLeavesFrom(rounds[0], leaves)
+	if err := s.writeLeavesFrom(rounds[0], leaves); err != nil || len(rounds) == 1 {
+		return err
+	}
+	// A power loss can keep a later record of a batch and lose an earlier one. Only these leaves then link the rounds before it.
+	return s.tree.Sync()
 }
 
 // writeLeavesFrom stores the frontier of first, and verified leaves that start with the ParentLeaf of first.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,7 +157,8 @@ func (s *Store) searchTime(current *tip, stored indexRange, timeMs int64) (*chai
 }
 
 // LastPriced returns the newest round up to the stored one at height in which a normalized pair has a price, usually in two reads.
-// The error is ErrNotFound if the pair is not listed at height or has had no price in that listing, or one of those of Round.
+// It searches one listing: that at height, or the last one of a former pair. The error is ErrNotFound if the committee at height
+// names no such listing or that has no price, or one of those of Round.
 func (s *Store) LastPriced(pair string, height uint64) (*chain.Round, error) {
 	for index := height / 2; ; {
 		stored, err := s.getRecord(s.tip.Load(), index)
@@ -172,6 +174,9 @@ func (s *Store) LastPriced(pair string, height uint64) (*chain.Round, error) {
 		index = 0
 		switch pairIndex := committee.FindPair(pair); {
 		case pairIndex < 0:
+			if index, err = s.findListingEnd(committee.FindFormerPair(pair)); err != nil {
+				return nil, err
+			}
 		case stored.round.Results[pairIndex].IsPriced():
 			return s.requireCertified(stored.round)
 		case stored.round.Results[pairIndex].LastPricedRound != 0:
@@ -185,6 +190,18 @@ func (s *Store) LastPriced(pair string, height uint64) (*chain.Round, error) {
 			return nil, fmt.Errorf("price of %.50q up to round %d: %w", pair, stored.round.Header.Round, ErrNotFound)
 		}
 	}
+}
+
+// findListingEnd returns the index of the last round that lists former, or 0 if former is nil.
+func (s *Store) findListingEnd(former *chain.FormerPair) (uint64, error) {
+	if former == nil {
+		return 0, nil
+	}
+	handovers, err := s.ListHandovers(former.CommitteeHash, 1)
+	if len(handovers) == 0 {
+		return 0, fmt.Errorf("the last round of %s: %w", former.Pair, cmp.Or(err, ErrNotPublished))
+	}
+	return handovers[0].Height / 2, nil
 }
 
 func (s *Store) getFirstIntactRecord(current *tip, indexes []uint64) (stored *record, err error) {
@@ -218,6 +235,9 @@ func (s *Store) readCheckedRecord(current *tip, index uint64) (*record, error) {
 	}
 	if errors.Is(err, ErrHistoryMissing) {
 		err = errUnlinked
+		if len(current.gaps) > 0 && index < current.gaps[len(current.gaps)-1].First {
+			err = errUnlinkedBeforeGap
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("round at height %d: %w", 2*index, err)
@@ -242,23 +262,33 @@ func (s *Store) readUncheckedRecord(current *tip, index uint64) (*record, error)
 }
 
 // findFirstRound returns the oldest stored round that satisfies isReached, which must then hold for all later rounds too.
-// The chain's oldest such round can be in a gap before it. It returns ErrNotPublished if there is none.
+// The chain's oldest such round can be in or before a gap that directly precedes it. It returns ErrNotPublished if there is none.
 func (s *Store) findFirstRound(current *tip, isReached func(*chain.Header) bool) (found *chain.Round, _ error) {
-	for position := range len(current.gaps) + 1 {
-		for open := current.getStoredRange(position); !open.isEmpty(); {
-			probe, err := s.getFirstIntactRecord(current, []uint64{(open.First + open.Last) / 2, open.Last, open.First})
-			switch {
-			case err != nil:
-				return nil, err
-			case isReached(&probe.round.Header):
-				found, open.Last = probe.round, probe.index()-1
-			default:
-				open.First = probe.index() + 1
-			}
+	for position := len(current.gaps); position >= 0; position-- {
+		stored := current.getStoredRange(position)
+		first, err := s.bisectRange(current, stored, isReached)
+		if first == nil && found == nil {
+			return nil, cmp.Or(err, ErrNotPublished)
 		}
-		if found != nil {
-			return found, nil
+		if found = cmp.Or(first, found); found.Header.Height != 2*stored.First {
+			break
 		}
 	}
-	return nil, ErrNotPublished
+	return found, nil
+}
+
+// bisectRange is findFirstRound within open. It returns nil if no round of open satisfies isReached.
+func (s *Store) bisectRange(current *tip, open indexRange, isReached func(*chain.Header) bool) (found *chain.Round, _ error) {
+	for !open.isEmpty() {
+		probe, err := s.getFirstIntactRecord(current, []uint64{(open.First + open.Last) / 2, open.Last, open.First})
+		switch {
+		case err != nil:
+			return nil, err
+		case isReached(&probe.round.Header):
+			found, open.Last = probe.round, probe.index()-1
+		default:
+			open.First = probe.index() + 1
+		}
+	}
+	return found, nil
 }

@@ -47,7 +47,7 @@ func (s *Store) saveOrphan(round *chain.Round) error {
 		return nil
 	}
 	transcript, err := readFile(s, s.getTranscriptPath(round.Header.Round), chain.DecodeTranscript)
-	if err != nil && !isLost(err) {
+	if err != nil && !isIrrecoverable(err) {
 		return err
 	}
 	if err == nil && checkTranscript(transcript, &round.Header) != nil {

@@ -40,6 +40,15 @@ func (p *proofIndex) open(path string) (err error) {
 	return err
 }
 
+// truncate makes IndexProofs continue after the round at lastIndex, unless it is behind that.
+func (p *proofIndex) truncate(lastIndex uint64) error {
+	info, err := p.file.Stat()
+	if size := int64(lastIndex+1) * int64(proofSlotBytes); err == nil && info.Size() > size {
+		return p.file.Truncate(size)
+	}
+	return err
+}
+
 func getProofSlotOffset(header *chain.Header) int64 {
 	return int64(header.Height/2) * int64(proofSlotBytes)
 }
@@ -67,6 +76,10 @@ func (s *Store) IndexProofs(ctx context.Context) error {
 	defer s.proofs.extendMutex.Unlock()
 	size, err := s.proofs.file.Seek(0, io.SeekEnd)
 	for height := max(s.FirstHeight(), 2*uint64(size/int64(proofSlotBytes))); err == nil && height <= s.LatestHeight(); height += 2 {
+		if current := s.tip.Load(); current.findGap(height/2) >= 0 {
+			height = 2 * current.gaps[current.findGap(height/2)].Last
+			continue
+		}
 		err = errors.Join(ctx.Err(), s.indexRound(height))
 		if runtime.GOMAXPROCS(0) < minSpareCoreCount {
 			ctxtime.Sleep(ctx, proofIndexPause)
@@ -81,7 +94,7 @@ func (s *Store) indexRound(height uint64) error {
 	if err == nil {
 		committee, err = s.getResultCommittee(round)
 	}
-	if isLost(err) {
+	if isLost(err) || err != nil && ignoreAbsence(err) == nil {
 		return nil
 	} else if err != nil {
 		return err

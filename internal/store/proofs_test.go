@@ -35,12 +35,33 @@ func TestIndexedPathsEqualThoseOfTheWholeTree(t *testing.T) {
 
 func TestDamagedIndexYieldsNoPath(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.appendRounds(chaintest.Options{})
-	require.NoError(t, f.store.IndexProofs(t.Context()))
-	for _, offset := range []int{hashBytes} {
-		f.flipBit(f.findFiles(proofIndexName)[0], getProofSlotOffset(&f.rounds[0].Header)+int64(offset))
+	// The second leaf of the tree holds pair 1 in format 1, and pairs 4 to 7 in format 2.
+	for secondLeafPair, builder := range map[int]*chaintest.Builder{
+		1: chaintest.NewFormat1Builder(4, 2, 1_000_000), 4: chaintest.NewBuilder(4, 8, 1_000_000),
+	} {
+		f := openFixture(t, builder)
+		f.appendRounds(chaintest.Options{})
+		require.NoError(t, f.store.IndexProofs(t.Context()))
+		f.flipBit(f.findFiles(proofIndexName)[0], getProofSlotOffset(&f.rounds[0].Header)+int64(hashBytes))
+		require.Nil(t, f.store.FindMerklePath(f.rounds[0], f.Tip.Committee, 0))
+		require.NotNil(t, f.store.FindMerklePath(f.rounds[0], f.Tip.Committee, secondLeafPair))
 	}
-	require.Nil(t, f.store.FindMerklePath(f.rounds[0], f.Tip.Committee, 0))
-	require.NotNil(t, f.store.FindMerklePath(f.rounds[0], f.Tip.Committee, 1))
+}
+
+func TestIndexContinuesAfterAGapAndATruncation(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, chaintest.NewBuilder(4, 8, 1_000_000))
+	requireIndexed := func(round *chain.Round) {
+		require.NoError(t, f.store.IndexProofs(t.Context()))
+		require.NotNil(t, f.store.FindMerklePath(round, f.Tip.Committee, 0))
+	}
+	f.appendRounds(chaintest.Options{}, chaintest.Options{})
+	f.buildRounds(3)
+	f.jumpToNewest()
+	requireIndexed(f.rounds[4])
+
+	f.restartChain(2, 10)
+	require.NoError(t, f.store.Truncate(4))
+	f.appendRounds(chaintest.Options{})
+	requireIndexed(f.rounds[2])
 }

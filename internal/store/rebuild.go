@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (
@@ -16,9 +15,6 @@ const (
 	treeBatchSize = 4096
 	// progressInterval bounds the rounds whose leaves a start after a crash derives again.
 	progressInterval = 10 * time.Minute
-	// Any client can ask for missing hashes, so a pause follows each repair of the tree: treeRepairPauseFactor times its duration.
-	treeRepairPauseFactor = 20
-	minTreeRepairPause    = time.Second
 )
 
 // loadTree derives the leaves that are not known to be durable. It replaces a tree of another branch or network.
@@ -28,28 +24,31 @@ func (s *Store) loadTree() error {
 	if err != nil {
 		return err
 	}
-	if syncedCount := min(stored.SyncedLeafCount, spannedCount); syncedCount > 0 {
+	syncedCount := min(stored.SyncedLeafCount, spannedCount)
+	if probedCount := cmp.Or(syncedCount, spannedCount); probedCount > 0 {
 		for _, run := range stored.MissingLeaves {
 			s.missingLeaves.addRange(run.intersect(indexRange{1, size}))
 		}
-		syncedLeaf, readErr := s.tree.ReadLeaf(syncedCount - 1)
-		s.missingLeaves.addRange(indexRange{syncedCount, size})
+		probedLeaf, readErr := s.tree.ReadLeaf(probedCount - 1)
+		s.missingLeaves.addRange(indexRange{max(syncedCount, 1), size})
 		if err := s.deriveMissingLeaves(context.Background()); err != nil {
 			return err
 		}
-		if derivedLeaf, _ := s.tree.ReadLeaf(syncedCount - 1); derivedLeaf == syncedLeaf {
-			return nil
+		if derivedLeaf, _ := s.tree.ReadLeaf(probedCount - 1); derivedLeaf == probedLeaf {
+			if readErr == nil {
+				s.missingLeaves.remove(probedCount)
+			}
+			// After a crash during Truncate, the manifest counts leaves that later appends write again.
+			return s.updateManifest(func(m *manifest) { m.SyncedLeafCount = syncedCount })
 		}
-		s.options.Logger.Warn("the history tree does not match the stored rounds", "leaf", syncedCount-1, "error", readErr)
+		s.options.Logger.Warn("the history tree does not match the stored rounds", "leaf", probedCount-1, "error", readErr)
 	}
-	if _, err := s.tree.Truncate(0); err != nil || size == 0 {
+	_, err = s.tree.Truncate(0)
+	if err = cmp.Or(err, s.updateManifest(func(m *manifest) { m.SyncedLeafCount = 0 })); err != nil || size == 0 {
 		return err
 	}
 	s.options.Logger.Info("building the history tree from the stored rounds", "leaf_count", size)
 	s.missingLeaves.addRange(indexRange{1, size})
-	if err := s.updateManifest(func(m *manifest) { m.SyncedLeafCount = 0 }); err != nil {
-		return err
-	}
 	return s.deriveMissingLeaves(context.Background())
 }
 
@@ -67,22 +66,6 @@ func (s *Store) saveProgress(context.Context) error {
 		later := slices.DeleteFunc(slices.Clone(m.Gaps), func(skipped gap) bool { return skipped.Last < current.index() })
 		m.Gaps = slices.Concat(current.gaps, later)
 	})
-}
-
-// repairTreeOnDemand repairs the tree whenever a read has missed a hash, until ctx ends or a repair fails.
-func (s *Store) repairTreeOnDemand(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-s.treeDamageFound:
-		}
-		start := time.Now()
-		if err := s.repairTree(ctx); err != nil {
-			return err
-		}
-		ctxtime.Sleep(ctx, max(minTreeRepairPause, treeRepairPauseFactor*time.Since(start)))
-	}
 }
 
 // repairTree checks every hash, and restores those that its children or the stored rounds determine.

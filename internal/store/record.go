@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -107,6 +108,9 @@ func decodeRecord(frame []byte, index uint64) (*record, error) {
 	payload, err := disk.ParseFrame(frame)
 	if err != nil {
 		return nil, err
+	}
+	if padding := frame[disk.FrameHeaderSize+len(payload):]; bytes.Count(padding, []byte{0}) != len(padding) {
+		return nil, fmt.Errorf("%w: the padding of the record is not zero", ErrDamaged)
 	}
 	round, err := chain.DecodeRound(payload)
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // requireNoWrongAnswer accepts the stored value or an error that admits the damage.
@@ -160,14 +159,26 @@ func newLostCommitteeFixture(t *testing.T) (*fixture, *chain.Committee) {
 	return f, lost
 }
 
-func TestKnownReadOfALostCommitteeStartsNoRepair(t *testing.T) {
+func TestReadOfALostCommitteeByItsHashStartsARepair(t *testing.T) {
 	f, lost := newLostCommitteeFixture(t)
-	_, violation := f.store.Committee(lost.Hash())
-	require.ErrorIs(t, violation, ErrNotFound)
-	if len(f.store.DamagedHeights()) > 0 {
-		violation = nil
+	f.store.startTaskOnDemand(t.Context(), "find lost committees", f.store.committeeMissed, f.store.reportLostAncestor)
+	_, err := f.store.Committee(lost.Hash())
+	require.ErrorIs(t, err, ErrNotFound)
+	<-f.store.DamageFound()
+	require.Equal(t, []uint64{6}, f.store.DamagedHeights())
+	f.restore()
+	_, err = f.store.Committee(lost.Hash())
+	require.NoError(t, err)
+}
+
+func TestReadOfAnInventedCommitteeStartsNoRepair(t *testing.T) {
+	f := newHandoverFixture(t)
+	for attempt := range byte(2) {
+		_, err := f.store.Committee(chain.Hash{attempt})
+		require.ErrorIs(t, err, ErrNotFound)
+		require.NoError(t, f.store.reportLostAncestor(t.Context()))
+		require.Empty(t, f.store.DamageFound())
 	}
-	knownbug.ExpectFailure(t, "KE25", violation)
 }
 
 func TestReadOfALostCommitteeStartsTheRepairOfItsHandover(t *testing.T) {

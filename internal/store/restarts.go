@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"os"
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
@@ -128,7 +127,8 @@ func (s *Store) publishRevision(next tip) {
 
 // Truncate durably removes the rounds above height, and keeps the certified ones as orphans, with their transcripts.
 // The caller has verified the restart. height is 0 or that of a readable round. A crash leaves a prefix of the former chain
-// that reaches height, and loses no certified round. After an error of the disk, the caller must close the store.
+// that reaches height, and loses no certified round. It fails without a change if an I/O error hides a round or transcript
+// above height. After a failed write, the caller must close the store.
 func (s *Store) Truncate(height uint64) error {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
@@ -152,15 +152,12 @@ func (s *Store) truncateChain(current *tip, baseIndex uint64) (err error) {
 		next.header = &next.record.round.Header
 	}
 	next.gaps = slices.DeleteFunc(slices.Clone(current.gaps), func(skipped gap) bool { return skipped.First > baseIndex })
-	var removedRounds []uint64
-	for index := baseIndex + 1; index <= current.index(); index++ {
-		removed, err := s.readUncheckedRecord(current, index)
-		if err == nil {
-			removedRounds, err = append(removedRounds, removed.round.Header.Round), s.saveOrphan(removed.round)
-		}
-		if ignoreAbsence(err) != nil {
-			return err
-		}
+	err = s.segments.visitRecordsAfter(baseIndex, func(removed *record) error { return s.saveOrphan(s.applyCertificate(removed).round) })
+	if err == nil {
+		err = s.removeHandoversAfter(next.header.Height)
+	}
+	if err != nil {
+		return err
 	}
 
 	s.publishRevision(next)
@@ -170,10 +167,7 @@ func (s *Store) truncateChain(current *tip, baseIndex uint64) (err error) {
 		return err
 	}
 	_, err = s.tree.Truncate(next.header.HistorySize())
-	for _, number := range removedRounds {
-		err = cmp.Or(err, os.RemoveAll(s.getTranscriptPath(number)))
-	}
-	return cmp.Or(err, s.updateManifest(func(m *manifest) {
+	return cmp.Or(err, s.proofs.truncate(baseIndex), s.updateManifest(func(m *manifest) {
 		m.Gaps, m.SyncedLeafCount = next.gaps, min(m.SyncedLeafCount, next.header.HistorySize())
 	}))
 }

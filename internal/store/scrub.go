@@ -71,15 +71,22 @@ func (s *Store) reportOtherBranch(current *tip, index uint64) error {
 	return s.saveOtherBranch(stored.round, child.round)
 }
 
-// saveOtherBranch keeps a stored round that inChain contradicts as an orphan, and raises the alarm unless a restart
-// separates the two. It ignores a round of expired keys, which proves nothing.
+// saveOtherBranch keeps a stored round that inChain contradicts as an orphan. It raises the alarm unless a restart separates
+// the two, or the round's keys have expired. A copied file can hold anything, so it ignores a round that does not verify.
 func (s *Store) saveOtherBranch(round, inChain *chain.Round) error {
-	// Those keys can also choose the timestamp of their round.
-	isExpired := s.checkKeysUnexpired(round.Header.CommitteeHash, min(round.Header.TimestampMs, inChain.Header.TimestampMs)) != nil
-	if isExpired || chain.CheckSameChain(&round.Header, &inChain.Header) == nil {
+	if chain.CheckSameChain(&round.Header, &inChain.Header) == nil {
 		return nil
 	}
-	_ = s.saveFork(inChain, round) // It logs the fork.
+	committee, err := s.Committee(round.Header.CommitteeHash)
+	if err != nil && !isIrrecoverable(err) {
+		return err
+	}
+	if err != nil || round.Verify(s.segments.networkID, committee) != nil {
+		return nil //nolint:nilerr // The round is damage, and no proof.
+	}
+	if _, err := s.findUnexpiredCommittee(committee.Hash()); err == nil || committee.Hash() == s.LatestHeader().NextCommitteeHash {
+		_ = s.saveFork(inChain, round) // It logs the fork.
+	}
 	return s.saveOrphan(round)
 }
 

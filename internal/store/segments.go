@@ -45,6 +45,9 @@ type segmentSet struct {
 	// networkID, unless it is zero, is required of every record.
 	networkID chain.Hash
 	readAt    func(*os.File, []byte, int64) (int, error)
+	// writeSynced and syncPath are nil in a set that only reads.
+	writeSynced func(*os.File, []byte, int64) error
+	syncPath    func(string) error
 	// createMutex serializes the writers of sorted, which is copied on write.
 	createMutex sync.Mutex
 	sorted      atomic.Pointer[[]segment]
@@ -73,29 +76,28 @@ func (s *segmentSet) getPath(target segment) string {
 	return filepath.Join(s.directory, target.getName())
 }
 
-// syncAndFindLastIndex returns the index of the last record, even a partial one. It syncs and evicts first,
-// because a killed process can leave records in the page cache only.
-func (s *segmentSet) syncAndFindLastIndex() (uint64, error) {
-	sorted := *s.sorted.Load()
-	if len(sorted) == 0 {
-		return 0, nil
+// getSpan returns the indexes of the records of source, including a partial one. It is empty for a deleted file.
+func (s *segmentSet) getSpan(source segment) (indexRange, error) {
+	span := indexRange{source.firstIndex, source.firstIndex - 1}
+	info, err := os.Stat(s.getPath(source))
+	if err == nil {
+		span.Last += uint64((info.Size() + source.recordSize - 1) / source.recordSize)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return span, err
 	}
-	last := sorted[len(sorted)-1]
-	info, err := os.Stat(s.getPath(last))
-	if err != nil {
-		return 0, err
-	}
-	return last.firstIndex + uint64((info.Size()+last.recordSize-1)/last.recordSize) - 1,
-		errors.Join(disk.SyncAndEvict(s.getPath(last), max(0, info.Size()-evictedTailSize)), disk.SyncPath(s.directory))
+	return span, nil
 }
 
-// rewriteTail makes the readable records of the last segment durable. It requires the lock of the data directory.
-func (s *segmentSet) rewriteTail() error {
-	sorted := *s.sorted.Load()
-	if len(sorted) == 0 {
-		return nil
-	}
-	return disk.RewriteTail(s.getPath(sorted[len(sorted)-1]), evictedTailSize)
+// syncTail makes later reads of the end of source return only durable records. A killed process can leave others in the page cache.
+func (s *segmentSet) syncTail(source segment, span indexRange) error {
+	return errors.Join(disk.SyncAndEvict(s.getPath(source), max(0, source.getOffset(span.Last+1)-evictedTailSize)),
+		disk.SyncPath(s.directory))
+}
+
+// rewriteTail makes the readable records at the end of the file of newest durable. It requires the lock of the data directory.
+func (s *segmentSet) rewriteTail(newest *record) error {
+	source, _ := s.findSegment(newest.index())
+	return disk.RewriteTail(s.getPath(source), evictedTailSize)
 }
 
 // getFirstIndex returns the index at which the first file starts, or 1 without a file.
@@ -118,10 +120,19 @@ func (s *segmentSet) findSegment(index uint64) (found segment, isFound bool) {
 // framePool removes a third of the garbage of a read. A decoded round does not alias its frame.
 var framePool = sync.Pool{New: func() any { return new([]byte) }}
 
+// readRecord returns the record at index from the last file that starts at or before it, or ErrDamaged.
 func (s *segmentSet) readRecord(index uint64) (*record, error) {
+	source, isFound := s.findSegment(index)
+	if !isFound {
+		return nil, fmt.Errorf("round at height %d: %w: %w", 2*index, ErrDamaged, fs.ErrNotExist)
+	}
+	return s.readSegmentRecord(source, index)
+}
+
+func (s *segmentSet) readSegmentRecord(source segment, index uint64) (*record, error) {
 	frame := framePool.Get().(*[]byte)
 	defer framePool.Put(frame)
-	err := s.readFrame(index, frame)
+	err := s.readSegmentFrame(source, index, frame)
 	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
@@ -130,7 +141,6 @@ func (s *segmentSet) readRecord(index uint64) (*record, error) {
 		stored, err = decodeRecord(*frame, index)
 	}
 	if err == nil && !s.networkID.IsZero() && stored.round.Header.NetworkID != s.networkID {
-		source, _ := s.findSegment(index)
 		err = fmt.Errorf("%w: %s holds rounds of network %s, the genesis file is of network %s",
 			errOtherNetwork, source.getName(), stored.round.Header.NetworkID, s.networkID)
 	}
@@ -138,14 +148,6 @@ func (s *segmentSet) readRecord(index uint64) (*record, error) {
 		return nil, fmt.Errorf("round at height %d: %w", 2*index, err)
 	}
 	return stored, nil
-}
-
-func (s *segmentSet) readFrame(index uint64, frame *[]byte) error {
-	source, isFound := s.findSegment(index)
-	if !isFound {
-		return fs.ErrNotExist
-	}
-	return s.readSegmentFrame(source, index, frame)
 }
 
 func (s *segmentSet) readSegmentFrame(source segment, index uint64, frame *[]byte) error {
@@ -210,7 +212,7 @@ func (s *segmentSet) writeFrames(target segment, firstIndex uint64, frames []byt
 	if err != nil {
 		return err
 	}
-	return errors.Join(disk.WriteSynced(file, frames, target.getOffset(firstIndex)), file.Close())
+	return errors.Join(s.writeSynced(file, frames, target.getOffset(firstIndex)), file.Close())
 }
 
 func (s *segmentSet) createSegment(target segment) error {
@@ -231,7 +233,7 @@ func (s *segmentSet) createSegment(target segment) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.Close(), disk.SyncPath(s.directory)); err != nil {
+	if err := errors.Join(file.Close(), s.syncPath(s.directory)); err != nil {
 		return err
 	}
 	sorted = append(sorted, target)
@@ -251,22 +253,46 @@ func (s *segmentSet) iterateBackward(run indexRange) iter.Seq[*record] {
 	}
 }
 
-// listCoveredRanges returns the part of run that each file spans, if a sample at doubling offsets is intact or unreadable.
+// listCoveredRanges returns, for each file, the part of run from its first to its last intact record.
 func (s *segmentSet) listCoveredRanges(run indexRange) (ranges []indexRange) {
+	isIntact := func(index uint64) bool {
+		_, err := s.readRecord(index)
+		return err == nil
+	}
 	for _, source := range *s.sorted.Load() {
-		info, err := os.Stat(s.getPath(source))
-		if err != nil {
-			continue
+		span, _ := s.getSpan(source) // A file that cannot be examined covers nothing.
+		covered := run.intersect(span)
+		for !covered.isEmpty() && !isIntact(covered.First) {
+			covered.First++
 		}
-		covered := run.intersect(indexRange{source.firstIndex, source.firstIndex + uint64(info.Size()/source.recordSize) - 1})
-		for offset := uint64(0); covered.First+offset <= covered.Last; offset = max(1, 2*offset) {
-			if _, err := s.readRecord(covered.First + offset); err == nil || errors.Is(err, syscall.EIO) {
-				ranges = append(ranges, covered)
-				break
-			}
+		for !covered.isEmpty() && !isIntact(covered.Last) {
+			covered.Last--
+		}
+		if !covered.isEmpty() {
+			ranges = append(ranges, covered)
 		}
 	}
 	return ranges
+}
+
+// visitRecordsAfter visits every intact record that truncate(lastIndex) would remove, also those that another file hides.
+// It fails at an I/O error, because that record may be intact.
+func (s *segmentSet) visitRecordsAfter(lastIndex uint64, visit func(*record) error) error {
+	for _, source := range *s.sorted.Load() {
+		span, err := s.getSpan(source)
+		for index := max(span.First, lastIndex+1); err == nil && index <= span.Last; index++ {
+			var stored *record
+			if stored, err = s.readSegmentRecord(source, index); err == nil {
+				err = visit(stored)
+			} else if isIrrecoverable(err) {
+				err = nil
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // truncate durably removes the records after lastIndex. It starts with the newest file, so a crash leaves a prefix of the chain.
@@ -278,14 +304,14 @@ func (s *segmentSet) truncate(lastIndex uint64) error {
 		path := s.getPath(target)
 		if target.firstIndex > lastIndex {
 			s.sorted.Store(new(sorted[:position]))
-			if err := cmp.Or(os.RemoveAll(path), disk.SyncPath(s.directory)); err != nil {
+			if err := cmp.Or(os.RemoveAll(path), s.syncPath(s.directory)); err != nil {
 				return err
 			}
 			continue
 		}
 		info, err := os.Stat(path)
 		if size := target.getOffset(lastIndex + 1); err == nil && info.Size() > size {
-			err = cmp.Or(os.Truncate(path, size), disk.SyncPath(path))
+			err = cmp.Or(os.Truncate(path, size), s.syncPath(path))
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -23,7 +24,6 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store/disk"
 	"github.com/pico-markets/oracle/internal/store/hashtree"
-	"github.com/pico-markets/oracle/internal/support/ctxtime"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
@@ -55,6 +55,7 @@ type Options struct {
 	getFreeBytes func(string) (uint64, error)
 	readFile     func(string) ([]byte, error)
 	syncFile     func(*os.File) error
+	writeSynced  func(*os.File, []byte, int64) error
 	readAt       func(*os.File, []byte, int64) (int, error)
 }
 
@@ -89,9 +90,13 @@ type Store struct {
 	lastContradictedIndex atomic.Uint64
 
 	committees committeeCache
-	evidence   evidenceSet
-	forks      forkSet
-	handovers  handoverSet
+	// committeeMissed holds a signal once a read has found no intact copy of a committee.
+	committeeMissed wakeup.Signal
+	// lastMissedAncestor keeps repeated misses of a committee in a gap from waking the receiver of damageFound again.
+	lastMissedAncestor atomic.Value
+	evidence           evidenceSet
+	forks              forkSet
+	handovers          handoverSet
 	// damage holds the indexes of rounds that are unreadable, or that hand over to an unreadable committee.
 	damage      rangeSet
 	damageFound wakeup.Signal
@@ -140,13 +145,11 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopBackground = cancel
-	s.startPeriodicTask(ctx, "reload unreadable files", reloadInterval, s.reloadUnreadableFiles)
-	s.startPeriodicTask(ctx, "write unsaved forks", reloadInterval, s.writeUnsavedForks)
-	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
-	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
-	s.startPeriodicTask(ctx, "index proofs", proofIndexInterval, s.IndexProofs)
-	s.startPeriodicTask(ctx, "repair the history tree", reloadInterval, s.repairTreeOnDemand)
-	s.startPeriodicTask(ctx, "sync the history tree", progressInterval, s.saveProgress)
+	for _, task := range s.listPeriodicTasks() {
+		s.startPeriodicTask(ctx, task)
+	}
+	s.startTaskOnDemand(ctx, "repair the history tree", s.treeDamageFound, s.repairTree)
+	s.startTaskOnDemand(ctx, "find lost committees", s.committeeMissed, s.reportLostAncestor)
 	return s, nil
 }
 
@@ -168,9 +171,16 @@ func openFiles(dataDirectory string, options Options) (*Store, error) {
 	if options.syncFile == nil {
 		options.syncFile = (*os.File).Sync
 	}
+	if options.writeSynced == nil {
+		options.writeSynced = disk.WriteSynced
+	}
+	if options.readAt == nil {
+		options.readAt = (*os.File).ReadAt
+	}
 	s := &Store{
 		directory: dataDirectory, options: options, damageFound: wakeup.New(), treeDamageFound: wakeup.New(),
-		fileLock: flock.New(filepath.Join(dataDirectory, lockName)), directoryLock: flock.New(dataDirectory, flock.SetFlag(os.O_RDONLY)),
+		committeeMissed: wakeup.New(),
+		fileLock:        flock.New(filepath.Join(dataDirectory, lockName)), directoryLock: flock.New(dataDirectory, flock.SetFlag(os.O_RDONLY)),
 	}
 	s.handovers.byNextCommittee = map[chain.Hash]*chain.CertifiedHeader{}
 	if err := s.load(); err != nil {
@@ -215,12 +225,11 @@ func (s *Store) load() (err error) {
 		return err
 	}
 	s.segments.networkID = s.options.Genesis.NetworkID()
-	if s.options.readAt != nil {
-		s.segments.readAt = s.options.readAt
-	}
+	s.segments.readAt, s.segments.writeSynced, s.segments.syncPath = s.options.readAt, s.options.writeSynced, s.files.syncPath
 	if s.tree, err = hashtree.Open(filepath.Join(s.directory, historyTreeName)); err != nil {
 		return err
 	}
+	s.tree.SyncFile = s.options.syncFile
 	defer func() {
 		if err != nil {
 			s.tree.Close()
@@ -266,7 +275,7 @@ func (s *Store) prepareDirectories() error {
 		if err := disk.MakeDirectory(path); err != nil {
 			return err
 		}
-		if err := s.files.syncDirectory(path); err != nil {
+		if err := s.files.syncPath(path); err != nil {
 			return err
 		}
 	}
@@ -276,19 +285,8 @@ func (s *Store) prepareDirectories() error {
 // isLost reports whether err is about missing or damaged data, as opposed to a failing system call.
 func isLost(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) }
 
-// startPeriodicTask runs task now, and again interval after each return, until ctx ends.
-func (s *Store) startPeriodicTask(ctx context.Context, name string, interval time.Duration, task func(context.Context) error) {
-	s.background.Go(func() {
-		for {
-			if err := task(ctx); err != nil && ctx.Err() == nil {
-				s.options.Logger.Error("store task failed", "task", name, "error", err)
-			}
-			if !ctxtime.Sleep(ctx, interval) {
-				return
-			}
-		}
-	})
-}
+// isIrrecoverable is isLost without I/O errors, after which the data may be readable again.
+func isIrrecoverable(err error) bool { return isLost(err) && !errors.Is(err, syscall.EIO) }
 
 // CheckUnlocked returns ErrLocked if a process has dataDirectory open, and another error if that is unknown.
 // An Open at the same instant can fail.

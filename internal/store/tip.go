@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/pico-markets/oracle/chain"
@@ -32,19 +33,20 @@ func (s *Store) CheckDroppedTail() error {
 // HasUnreadableTail reports whether a read error during Open hides rounds after the newest one.
 func (s *Store) HasUnreadableTail() bool { return errors.Is(s.CheckDroppedTail(), syscall.EIO) }
 
-// recordTailFork saves a fork if one of the verified rounds contradicts a hidden round that has become readable.
-// The caller must not hold appendMutex.
-func (s *Store) recordTailFork(rounds []*chain.Round) {
+// saveContradictedTail calls saveOtherBranch for the hidden rounds that have become readable, before the verified rounds
+// of another branch overwrite them. The caller must not hold appendMutex.
+func (s *Store) saveContradictedTail(rounds []*chain.Round) error {
 	if !s.HasUnreadableTail() {
-		return
+		return nil
 	}
 	for _, round := range rounds {
-		hidden, err := s.segments.readRecord(round.Header.Height / 2)
-		if err == nil && chain.CheckSameChain(&hidden.round.Header, &round.Header) != nil {
-			_ = s.saveFork(hidden.round, round) // It logs the fork.
-			return
+		if hidden, err := s.segments.readRecord(round.Header.Height / 2); err == nil && hidden.index() > s.tip.Load().index() {
+			if err := s.saveOtherBranch(hidden.round, round); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
 }
 
 // loadTip selects the newest readable round. Later records stay on disk until catch-up overwrites them.
@@ -53,10 +55,10 @@ func (s *Store) loadTip() error {
 	if err != nil {
 		return err
 	}
-	if err := s.segments.rewriteTail(); err != nil {
-		return err
-	}
 	if newest != nil {
+		if err := s.segments.rewriteTail(newest); err != nil {
+			return err
+		}
 		if newest, err = s.segments.adoptHiddenRecords(newest, math.MaxUint64); err != nil {
 			return err
 		}
@@ -131,21 +133,28 @@ func (s *segmentSet) findNewestHeader(isUsable func(*chain.Header) bool) (*chain
 // findNewestRecord returns the newest intact record that satisfies isUsable. A store without one is empty
 // only if the cause of dropped is no I/O error.
 func (s *segmentSet) findNewestRecord(isUsable func(*chain.Header) bool) (_ *record, dropped droppedTail, _ error) {
-	lastIndex, err := s.syncAndFindLastIndex()
-	if err != nil {
-		return nil, dropped, err
-	}
-	for index := lastIndex; index >= s.getFirstIndex(); index-- {
-		stored, err := s.readRecord(index)
-		switch {
-		case err == nil && isUsable(&stored.round.Header):
-			return stored, dropped, nil
-		case err == nil:
-		case !isLost(err) || errors.Is(err, errOtherNetwork):
-			return nil, dropped, err
-		case dropped.cause == nil || errors.Is(err, syscall.EIO):
-			dropped = droppedTail{lastIndex, err}
+	endIndex := uint64(math.MaxUint64)
+	for _, source := range slices.Backward(*s.sorted.Load()) {
+		span, err := s.getSpan(source)
+		if err == nil && !span.isEmpty() {
+			err = s.syncTail(source, span)
 		}
+		if err != nil {
+			return nil, dropped, err
+		}
+		for index := min(span.Last, endIndex-1); index >= span.First; index-- {
+			stored, err := s.readRecord(index)
+			switch {
+			case err == nil && isUsable(&stored.round.Header):
+				return stored, dropped, nil
+			case err == nil:
+			case !isLost(err) || errors.Is(err, errOtherNetwork):
+				return nil, dropped, err
+			case dropped.cause == nil || errors.Is(err, syscall.EIO):
+				dropped = droppedTail{max(dropped.lastIndex, index), err}
+			}
+		}
+		endIndex = source.firstIndex
 	}
 	return nil, dropped, nil
 }

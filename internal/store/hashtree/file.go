@@ -33,6 +33,8 @@ var (
 // File is an open tree. Callers write only hashes that they have verified. All methods are safe for concurrent use.
 type File struct {
 	file *os.File
+	// SyncFile is (*os.File).Sync, unless the caller replaces it before the first use.
+	SyncFile func(*os.File) error
 	// writeMutex serializes the writers, each of which reads, changes and writes a region.
 	writeMutex sync.Mutex
 }
@@ -43,14 +45,14 @@ func Open(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &File{file: file}, nil
+	return &File{file: file, SyncFile: (*os.File).Sync}, nil
 }
 
 // Close does not sync the file.
 func (f *File) Close() error { return f.file.Close() }
 
 // Sync makes all earlier writes durable.
-func (f *File) Sync() error { return f.file.Sync() }
+func (f *File) Sync() error { return f.SyncFile(f.file) }
 
 // Truncate durably removes all hashes that depend on a leaf from leafCount on.
 // It returns the number of leaves, present or absent, that the file still spans.
@@ -62,7 +64,7 @@ func (f *File) Truncate(leafCount uint64) (uint64, error) {
 		return 0, err
 	}
 	if size := getPosition(0, leafCount) * entrySize; info.Size() > size {
-		return leafCount, errors.Join(f.file.Truncate(size), f.file.Sync())
+		return leafCount, errors.Join(f.file.Truncate(size), f.Sync())
 	}
 	level, index := tlog.SplitStoredHashIndex(info.Size() / entrySize)
 	return uint64((index+1)<<level - 1), nil

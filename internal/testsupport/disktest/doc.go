@@ -1,2 +1,2 @@
-// Package disktest observes the page cache in tests, on Linux.
+// Package disktest simulates crashes, and observes the page cache on Linux, in tests.
 package disktest

@@ -8,8 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const sectorSize = 512
-
 // CountDeviceReadBytes returns how many bytes run reads from a block device, and not from the page cache.
 // It skips the test unless directory is on ext4 or XFS, whose reads the kernel counts.
 func CountDeviceReadBytes(t *testing.T, directory string, run func()) int64 {
