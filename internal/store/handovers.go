@@ -127,7 +127,8 @@ func (s *Store) getPreviousCommitteeHash(hash chain.Hash) (chain.Hash, error) {
 // findHandover returns the handover to the last of committees, which lists them from the active one backwards.
 func (s *Store) findHandover(current *tip, committees []chain.Hash) (*chain.CertifiedHeader, error) {
 	nextHash := committees[len(committees)-1]
-	round, err := s.findFirstRound(current, func(header *chain.Header) bool { return slices.Contains(committees, header.NextCommitteeHash) })
+	isReached := func(header *chain.Header) bool { return slices.Contains(committees, header.NextCommitteeHash) }
+	round, err := s.findFirstRound(current, isReached)
 	if err == nil && round.Header.IsHandover() && round.Header.NextCommitteeHash == nextHash {
 		return new(chain.NewCertifiedHeader(round)), nil
 	}

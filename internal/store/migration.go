@@ -43,7 +43,8 @@ func (s *Store) convertMarkerFiles() (*manifest, error) {
 }
 
 func (s *Store) removeObsoleteFiles() error {
-	return errors.Join(os.RemoveAll(filepath.Join(s.directory, "proofs-1.index")), os.RemoveAll(filepath.Join(s.directory, "linked-history")))
+	return errors.Join(os.RemoveAll(filepath.Join(s.directory, "proofs-1.index")),
+		os.RemoveAll(filepath.Join(s.directory, "linked-history")))
 }
 
 // applyFormat1LinkRule returns leafErr, the result of checkLeaf, unless only the leaf is missing. Before the first history_root,
@@ -105,9 +106,12 @@ func (s *Store) loadFormat1History(ctx context.Context, current *tip, next *chai
 	history := &chain.TipHistory{Frontier: frontier, LastPricedRounds: make([]uint64, len(next.Pairs))}
 	// The records' own last priced indexes differ between nodes and are not certified, so only results count.
 	openPairs := slices.Clone(next.Pairs)
-	for index := current.index(); index > 0 && len(openPairs) > 0 && ctx.Err() == nil; index-- {
+	getRecord := func(index uint64) (*record, error) { return s.getRecord(current, index) }
+	for stored, err := range iterateBackward(indexRange{1, current.index()}, getRecord) {
+		if len(openPairs) == 0 || ctx.Err() != nil {
+			break
+		}
 		var committee *chain.Committee
-		stored, err := s.getRecord(current, index)
 		if err == nil {
 			committee, err = s.GetCommitteeOfRound(&stored.round.Header)
 		}

@@ -59,7 +59,7 @@ func (c storeChecker) checkContent(isExact bool) {
 		}
 		require.NoError(c.t, err)
 		require.Equal(c.t, expected.Encode(), round.Encode())
-		if expectedTranscript := c.modelState.transcripts[round.Header.Hash()]; expectedTranscript != nil && round.IsCertified() {
+		if expectedTranscript := c.transcripts[round.Header.Hash()]; expectedTranscript != nil && round.IsCertified() {
 			transcript, err := c.store.Transcript(round.Header.Round)
 			if c.isRefused(err) {
 				continue
@@ -86,7 +86,7 @@ func (c storeChecker) checkOrphans() {
 			continue
 		}
 		require.Contains(c.t, listed, chain.NewCertifiedHeader(expected))
-		if expectedTranscript := c.modelState.transcripts[hash]; expectedTranscript != nil {
+		if expectedTranscript := c.transcripts[hash]; expectedTranscript != nil {
 			require.NotNil(c.t, transcript)
 			require.Equal(c.t, expectedTranscript.Encode(), transcript.Encode())
 		}

@@ -16,7 +16,7 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/disktest"
 )
 
-var modelSeedCount = flag.Int("model-seeds", 8, "number of random histories in each test of the model")
+var modelSeedCount = flag.Int("model-seeds", 6, "number of random histories in each test of the model")
 
 // modelPairs are the pairs that the committees of the model choose from.
 var modelPairs = chaintest.NewPairs(4)

@@ -129,8 +129,9 @@ func (s *Store) deriveLeaves(run indexRange) (uint64, error) {
 		return 0, ignoreAbsence(err)
 	}
 	leaves := []chain.Hash{child.round.Header.ParentLeaf()}
-	for parent := range s.segments.iterateBackward(indexRange{run.First + 1, run.Last}) {
-		if len(leaves) == treeBatchSize || parent.round.Header.Hash() != child.round.Header.PreviousHash {
+	parents := indexRange{max(run.First+1, run.Last-min(run.Last, treeBatchSize-2)), run.Last}
+	for parent, err := range iterateBackward(parents, s.segments.readRecord) {
+		if err != nil || parent.round.Header.Hash() != child.round.Header.PreviousHash {
 			break
 		}
 		child, leaves = parent, append(leaves, parent.round.Header.ParentLeaf())

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -240,17 +239,6 @@ func (s *segmentSet) createSegment(target segment) error {
 	slices.SortStableFunc(sorted, func(a, b segment) int { return cmp.Compare(a.firstIndex, b.firstIndex) })
 	s.sorted.Store(&sorted)
 	return nil
-}
-
-// iterateBackward yields the records of run, newest first, and stops at an unreadable one.
-func (s *segmentSet) iterateBackward(run indexRange) iter.Seq[*record] {
-	return func(yield func(*record) bool) {
-		for index := run.Last; index >= run.First; index-- {
-			if stored, err := s.readRecord(index); err != nil || !yield(stored) {
-				return
-			}
-		}
-	}
 }
 
 // listCoveredRanges returns, for each file, the part of run from its first to its last intact record.

@@ -180,7 +180,8 @@ func openFiles(dataDirectory string, options Options) (*Store, error) {
 	s := &Store{
 		directory: dataDirectory, options: options, damageFound: wakeup.New(), treeDamageFound: wakeup.New(),
 		committeeMissed: wakeup.New(),
-		fileLock:        flock.New(filepath.Join(dataDirectory, lockName)), directoryLock: flock.New(dataDirectory, flock.SetFlag(os.O_RDONLY)),
+		fileLock:        flock.New(filepath.Join(dataDirectory, lockName)),
+		directoryLock:   flock.New(dataDirectory, flock.SetFlag(os.O_RDONLY)),
 	}
 	s.handovers.byNextCommittee = map[chain.Hash]*chain.CertifiedHeader{}
 	if err := s.load(); err != nil {

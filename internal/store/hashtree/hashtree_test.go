@@ -70,7 +70,8 @@ func isProvable(t *testing.T, tree *File, treeSize, index uint64) bool {
 		proof = append(proof, tlog.Hash(hash))
 	}
 	require.Equal(t, allLeaves[index], leaf)
-	require.NoError(t, tlog.CheckRecord(proof, int64(treeSize), tlog.Hash(computeRoot(allLeaves[:treeSize])), int64(index), tlog.Hash(leaf)))
+	root := tlog.Hash(computeRoot(allLeaves[:treeSize]))
+	require.NoError(t, tlog.CheckRecord(proof, int64(treeSize), root, int64(index), tlog.Hash(leaf)))
 	return true
 }
 

@@ -65,7 +65,8 @@ func (r *Recorder) Sync(file *os.File) error {
 		r.durable.contents[getInode(info)] = point.current.contents[getInode(info)]
 		return nil
 	}
-	isEntry := func(path string, _ uint64) bool { return filepath.Dir(filepath.Join(r.root, path)) == filepath.Clean(file.Name()) }
+	directory := filepath.Clean(file.Name())
+	isEntry := func(path string, _ uint64) bool { return filepath.Dir(filepath.Join(r.root, path)) == directory }
 	maps.DeleteFunc(r.durable.inodes, isEntry)
 	for path, inode := range point.current.inodes {
 		if isEntry(path, inode) {
