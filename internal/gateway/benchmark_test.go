@@ -19,7 +19,7 @@ import (
 var catchUpLength = flag.Int("catch-up-rounds", 4000, "number of rounds in BenchmarkCatchUp; signing one takes 15 ms of CPU")
 
 // BenchmarkCatchUp times an empty gateway from its start until it serves the newest round as
-// fresh. The upstreams run in the same process, so their work is included.
+// fresh, and until it serves all. The upstreams run in the same process, so their work is included.
 func BenchmarkCatchUp(b *testing.B) {
 	network := apitest.NewNetwork(120, 400, time.Now())
 	for _, round := range network.ExtendWithoutTranscripts(*catchUpLength) {
@@ -38,15 +38,22 @@ func BenchmarkCatchUp(b *testing.B) {
 					API: api.Options{Limits: setup.limits}, WithoutTranscripts: true,
 				}).URL)
 			}
+			var tipTime time.Duration
 			for b.Loop() {
+				startedAt := time.Now()
 				gateway := newGateway(b, network, urls...)
 				gateway.options.Logger = slog.New(slog.DiscardHandler)
 				gateway.start().waitForTip()
 				gateway.waitForResponse(fmt.Sprint("/v1/rounds/", network.Tip.Header.Round),
 					http.StatusOK, network.Tip.Header.Hash().String())
+				tipTime += time.Since(startedAt)
+				for number := 1; number < *catchUpLength; number += 50 {
+					gateway.waitForResponse(fmt.Sprint("/v1/rounds/", number, "?format=binary"), http.StatusOK, "")
+				}
 				gateway.stop()
 			}
 			b.ReportMetric(float64(b.N**catchUpLength)/b.Elapsed().Seconds(), "rounds/s")
+			b.ReportMetric(tipTime.Seconds()/float64(b.N), "s-to-tip")
 		})
 	}
 }

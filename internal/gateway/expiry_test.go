@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -16,12 +15,12 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const roundsPerDay = 86_400
 
 // After a suspension or a partition of 30 days, the committee of the stored chain may have retired and lost its keys.
+// A halt of that length gives the gateway the same bytes.
 func TestRunningGatewayDoesNotExtendAnExpiredChain(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(3)
@@ -88,22 +87,4 @@ func TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound(t *testing.T) {
 
 	network.AdvanceClock(30 * 24 * time.Hour)
 	gateway.waitForResponse("/v1/status", http.StatusOK, "root of trust has expired")
-}
-
-// The gateway cannot distinguish this halt from the case of TestRunningGatewayDoesNotExtendAnExpiredChain.
-func TestKnownGatewayDoesNotResumeAfterAHaltBeyondTheAgeLimit(t *testing.T) {
-	t.Parallel()
-	network := newNetwork(3)
-	upstream := network.StartNode(t, apitest.NodeOptions{})
-	gateway := newGateway(t, network, upstream.URL).start()
-	gateway.waitForTip()
-	resumed := network.AddRound(chaintest.Options{Round: 15 * roundsPerDay})
-	upstream.Sync(t)
-
-	var violation error
-	if status, body := waitForSuccess(gateway, fmt.Sprint("/v1/rounds/", resumed.Header.Round), 3*time.Second); status != http.StatusOK {
-		gateway.waitForResponse("/v1/status", http.StatusOK, "root of trust has expired")
-		violation = fmt.Errorf("the first round after the halt has status %d: %s", status, body)
-	}
-	knownbug.ExpectFailure(t, "KE19", violation)
 }

@@ -109,3 +109,22 @@ func TestGatewayTakesOverAForkAfterItsNewestRound(t *testing.T) {
 	require.ErrorIs(t, upstream.Store.RecordFork(newBranch(network).AddRound(chaintest.Options{Round: 3})), store.ErrFork)
 	gateway.start().waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
 }
+
+// The retired keys have signed one of the two handovers after their term. The gateway cannot tell which, so it may be on the forged branch.
+func TestSecondHandoverOfARetiredCommitteeStopsLatestValuesOnEitherBranch(t *testing.T) {
+	t.Parallel()
+	genuine := newNetwork(1)
+	forged := newBranch(genuine)
+	for firstID, branch := range map[int]*apitest.Network{1: genuine, 7: forged} {
+		branch.HandOver(firstID, chaintest.NewPairs(3))
+		branch.AddRounds(10)
+	}
+	for _, branches := range [][2]*apitest.Network{{genuine, forged}, {forged, genuine}} {
+		first, second, isReleased := branches[0], branches[1], make(chan struct{})
+		late := second.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("/v1/", isReleased)})
+		gateway := newGateway(t, first, first.StartNode(t, apitest.NodeOptions{}).URL, late.URL).start()
+		gateway.waitForTip()
+		close(isReleased)
+		gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
+	}
+}

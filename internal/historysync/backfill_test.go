@@ -1,6 +1,7 @@
 package historysync_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
@@ -138,4 +140,56 @@ func TestCheckpointRoundIsVerified(t *testing.T) {
 	}
 	require.NoError(t, bootstrap(round))
 	require.False(t, d.NeedsBootstrap())
+}
+
+func TestCheckpointRoundIsNotStoredWithoutItsCommittee(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(0)
+	d := newDestination(t, network, startNode(t, network, 0))
+	addTerms(network, 20)
+	d.root.Checkpoint.Header = *network.Tip.Header
+	source := newHTTPSource(t, startNode(t, network, 0).URL)
+	require.ErrorContains(t, d.Bootstrap(t.Context(), sourceWithoutCommittees{source}), "committee "+network.Tip.Committee.Hash().String())
+	require.True(t, d.NeedsBootstrap())
+	require.NoError(t, d.Bootstrap(t.Context(), source))
+	require.False(t, d.NeedsBootstrap())
+}
+
+type sourceWithoutCommittees struct{ historysync.Source }
+
+func (sourceWithoutCommittees) FetchCommittee(context.Context, chain.Hash) (*chain.Committee, error) {
+	return nil, trust.ErrUnavailable
+}
+
+// rateLimitedSource sends one round at a time, and ignores ignoredCount requests after each.
+type rateLimitedSource struct {
+	historysync.Source
+	requestCount, sentCount int
+}
+
+const ignoredCount = 40
+
+func (s *rateLimitedSource) FetchRoundsUpTo(ctx context.Context, last historysync.Position, _ int) ([]*chain.Round, error) {
+	if s.requestCount++; s.requestCount%(ignoredCount+1) != 1 {
+		return nil, context.DeadlineExceeded
+	}
+	rounds, err := s.Source.FetchRoundsUpTo(ctx, last, 1)
+	s.sentCount += len(rounds)
+	return rounds, err
+}
+
+func TestBackfillKeepsItsRoundsWhileTheOnlyHolderLimitsItsRate(t *testing.T) {
+	t.Parallel()
+	const firstHeldRound, missingCount = 4, 8
+	network := newNetwork(0)
+	network.Builder = chaintest.NewFormat1Builder(4, 3, genesisTime.UnixMilli())
+	network.Genesis = network.Tip.Genesis
+	network.AddRounds(firstHeldRound + missingCount)
+	holder := &rateLimitedSource{Source: newHTTPSource(t, startNode(t, network, firstHeldRound).URL)}
+	d := newDestination(t, network, startNode(t, network, firstHeldRound+missingCount), holder)
+	for holder.requestCount <= missingCount*(ignoredCount+1) {
+		require.Error(t, d.BackfillRounds(t.Context()))
+	}
+	require.Equal(t, missingCount, holder.sentCount)
+	d.requireRounds(t, network, firstHeldRound)
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -41,8 +42,8 @@ func refuseDial(context.Context, chain.MemberKey, string) (net.Conn, error) {
 	return nil, syscall.ECONNREFUSED
 }
 
-// BenchmarkCatchUp times an empty validator from its start until it serves the newest round. Its
-// peers are validators in the same process, so their work is included.
+// BenchmarkCatchUp times an empty validator from its start until it serves the newest round, and until it serves all.
+// Its peers are validators in the same process, so their work is included.
 func BenchmarkCatchUp(b *testing.B) {
 	const proofIndexName = "proofs-2.index"
 	builder := chaintest.NewBuilder(120, 400, time.Now().UnixMilli()-int64(*catchUpLength)*1000)
@@ -69,13 +70,22 @@ func BenchmarkCatchUp(b *testing.B) {
 		peer.waitForResponse(peer.home.Config.API.Listen, "/v1/status", http.StatusOK, "")
 		seeds = append(seeds, chain.SignAddress(peer.home.Key, 1, peer.home.Config.Peer.Listen))
 	}
+	var tipTime time.Duration
 	for b.Loop() {
+		startedAt := time.Now()
 		empty := newMemberFixture(b, builder, 0)
 		empty.home.Seeds = seeds
 		stop := empty.runInBackground(Options{Logger: slog.New(slog.NewTextHandler(b.Output(), nil))})
 		empty.waitForResponse(empty.home.Config.API.Listen, fmt.Sprint("/v1/rounds/", len(rounds)), http.StatusOK,
 			builder.Tip.Header.Hash().String())
+		tipTime += time.Since(startedAt)
+		for sample := range slices.Chunk(rounds, 50) {
+			for !empty.hasRound(sample[0]) {
+				time.Sleep(5 * time.Millisecond)
+			}
+		}
 		stop()
 	}
 	b.ReportMetric(float64(b.N*len(rounds))/b.Elapsed().Seconds(), "rounds/s")
+	b.ReportMetric(tipTime.Seconds()/float64(b.N), "s-to-tip")
 }

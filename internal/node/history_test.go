@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,9 +97,13 @@ func (f *fixture) requireProofs(newest *chain.Header, rounds []*chain.Round) {
 func (f *fixture) requireRounds(rounds []*chain.Round) {
 	f.t.Helper()
 	for sample := range slices.Chunk(rounds, 100) {
-		header := &sample[0].Header
-		f.waitForResponse(f.home.Config.API.Listen, fmt.Sprint("/v1/rounds/", header.Round), http.StatusOK, header.Hash().String())
+		f.waitUntil(fmt.Sprint("round ", sample[0].Header.Round), func() bool { return f.hasRound(sample[0]) })
 	}
+}
+
+func (f *fixture) hasRound(round *chain.Round) bool {
+	code, body := f.get(f.home.Config.API.Listen, fmt.Sprint("/v1/rounds/", round.Header.Round, "?format=binary"))
+	return code == http.StatusOK && strings.Contains(body, string(round.Header.ResultsRoot[:]))
 }
 
 func TestUpgradeContinuesALongFormat1Chain(t *testing.T) {
