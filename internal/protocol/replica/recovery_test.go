@@ -282,6 +282,28 @@ func TestNodeThatLostAServedRoundIsNotRecoveredWithoutIt(t *testing.T) {
 	}
 }
 
+// The same, but the quorum needs node 0, so a restart makes round 2 a base without a certificate. Round 1 is then the latest one.
+func TestNodeThatLostAServedRoundIsNotRecoveredByItsUncertifiedBase(t *testing.T) {
+	n := newDiskNetwork(t, 4)
+	require.True(t, n.runUntil(2*period, func() bool { return n.nodes[3].LatestHeight() == 2 }))
+	n.stopNodes(3)
+	n.isDropped = func(from, _ int, message *wire.Message) bool {
+		class, _ := sim.Classify(message)
+		return from == 0 && message.GetHeight() == 4 && (class == sim.ClassFinalize || class == sim.ClassFinalization || class == sim.ClassNotarize) ||
+			message.GetPartialQuorum() != nil
+	}
+	require.True(t, n.runUntil(2*period, func() bool { return n.nodes[0].LatestHeight() == 4 }))
+	n.stopNodes(0)
+	n.nodes[0].rounds = n.nodes[0].rounds[:1]
+
+	n.startNodes(0, 3)
+	require.True(t, n.runUntil(3*period, func() bool { return n.nodes[0].machine.Status().IsRecovered }))
+	base, err := n.nodes[0].RoundAtHeight(4)
+	require.NoError(t, err)
+	require.False(t, base.IsCertified())
+	require.EqualValues(t, 6, n.nodes[0].LatestHeight())
+}
+
 // A partition leaves the original of member 0 with member 1, and a copy of its home, taken during a stop, with members 2 and 3.
 func TestCopyOfAPartitionedMemberSignsNoConflictingCommit(t *testing.T) {
 	n := newDiskNetwork(t, 4)

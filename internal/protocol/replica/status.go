@@ -98,7 +98,18 @@ func (r *Replica) Status() Status {
 // isRecovered reports whether this node holds every round that it may have served. Its own vote can have
 // completed the price height at which the others answered.
 func (r *Replica) isRecovered() bool {
-	return r.holdsStoredRounds() && (r.current.pool.IsSeal() || r.getPosition() != r.handshake.caughtUpAt)
+	return r.holdsStoredRounds() && (r.current.pool.IsSeal() || r.getPosition() != r.handshake.caughtUpAt) && !r.mayHaveServedBase()
+}
+
+// mayHaveServedBase reports whether the chain ends in uncertified bases, of which one precedes the start. This node
+// may have held its certificate, and now has only an earlier round as its latest.
+func (r *Replica) mayHaveServedBase() bool {
+	for round := r.tipRound; round != nil && !round.IsCertified(); round = r.readRound(round.Header.Height - heightsPerRound) {
+		if round.Header.Height <= r.handshake.caughtUpAt.height {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Replica) holdsStoredRounds() bool {
