@@ -134,17 +134,22 @@ func (s *checkpointSaver) save(ctx context.Context) error {
 	return nil
 }
 
-// compareOtherWriter returns the *ForkError if another process has replaced saved with a checkpoint of another branch.
+// compareOtherWriter returns the *ForkError if another process has replaced saved with a checkpoint of another branch,
+// as far as the endpoints prove that within maxBackgroundWait. It also fails if ctx is canceled, as Close does before its own write.
 func (s *checkpointSaver) compareOtherWriter(ctx context.Context, saved *Checkpoint) error {
 	c := s.client
 	stored, _ := readCheckpoint(c.file.path, c.genesis) // replaceOlderFile reports the error.
 	if stored == nil || stored.Header.Hash() == saved.Header.Hash() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxBackgroundWait)
+	proofCtx, cancel := context.WithTimeout(ctx, maxBackgroundWait)
 	defer cancel()
 	endpoints, _ := c.pool.OrderEndpoints()
-	return c.trust.FindFork(ctx, c.newSource(endpoints[0]), stored.GetCertifiedHeader())
+	fork := c.trust.FindFork(proofCtx, c.newSource(endpoints[0]), stored.GetCertifiedHeader())
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return cmp.Or(fork, ctx.Err())
+	}
+	return fork
 }
 
 // replaceOlderFile requires the lock. It keeps a newer header of another process, and a truncation that this one has not seen.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,9 +91,8 @@ type Client struct {
 	markForked context.CancelFunc
 	// lastTruncation outlives its acknowledgement.
 	lastTruncation atomic.Pointer[TruncatedError]
-	// unconfirmedEndpoints holds those that have not answered a cross-check.
-	unconfirmedEndpoints sync.Map
-	refresh              refreshState
+	rechecks       recheckState
+	refresh        refreshState
 
 	file        checkpointFile
 	saver       *checkpointSaver
@@ -182,7 +182,9 @@ func newClient(given Options, isWriter bool) (*Client, error) {
 		options: options, genesis: options.Genesis, networkID: options.Genesis.NetworkID(), now: options.Now,
 		file: checkpointFile{options.CheckpointFile, options.Genesis}, tasks: failover.NewTasks(),
 		connectSlots: make(chan struct{}, maxConcurrentConnects), provingSlots: semaphore.NewWeighted(maxProvingStreams),
-		polls:    pollState{lastPolls: map[*apiclient.Client]poll{}, nextTimes: map[*apiclient.Client]time.Time{}},
+		polls: pollState{
+			lastPolls: map[*apiclient.Client]poll{}, nextTimes: map[*apiclient.Client]time.Time{}, timeoutTimes: map[*apiclient.Client]time.Time{},
+		},
 		listings: format1Listings{pairs: map[string]termRange{}},
 	}
 	c.forked, c.markForked = context.WithCancel(context.Background())
@@ -241,6 +243,7 @@ func (c *Client) loadRoot() error {
 func (c *Client) newVerifier(root *Checkpoint) *trust.Verifier {
 	return trust.NewVerifier(trust.Options{
 		Genesis: c.genesis, Root: root, Now: c.now, MaxAge: c.options.MaxCheckpointAge, IsExpiredTrusted: c.options.TrustExpiredCheckpoint,
+		Format1CheckTimeout: c.options.HedgeDelay / 2, RootName: strings.TrimSpace("the checkpoint " + c.options.CheckpointFile),
 		SaveFork: func(fork *ForkError) error {
 			defer c.stopAtFork(fork)
 			return c.file.saveFork(fork)

@@ -148,11 +148,3 @@ func newGapError(round uint64, next *chain.Header) error {
 	}
 	return &SkippedError{round, next.Round}
 }
-
-// unwrapUnknown returns the *UnknownError that one endpoint has proven in place of the failures of all, and else err.
-func unwrapUnknown(err error) error {
-	if unknown, ok := errors.AsType[*UnknownError](err); ok {
-		return unknown
-	}
-	return err
-}

@@ -32,7 +32,7 @@ func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) 
 	if !trust.IsInFuture(c.genesis, result.header.Round, c.now().UnixMilli()) {
 		priced, err := c.findLastPrice(ctx, pair, result)
 		if err := cmp.Or(c.trust.GetFork(), err); err != nil {
-			return nil, unwrapUnknown(err)
+			return nil, err
 		}
 		result = *cmp.Or(priced, &result)
 	}
@@ -61,11 +61,7 @@ func (c *Client) readLatestResult(ctx context.Context, pair string) (pairResult,
 	if err != nil {
 		return pairResult{}, err
 	}
-	result := pairResult{header: &latest.Header, committee: latest.Committee, isCertified: true}
-	if index := latest.Committee.FindPair(pair); index >= 0 {
-		result.result, result.isListed = latest.round.Results[index], true
-	}
-	return result, nil
+	return latest.getPairResult(pair), nil
 }
 
 func (c *Client) fetchLatestResult(ctx context.Context, e *apiclient.Client, pair string) (pairResult, error) {
@@ -102,6 +98,9 @@ func (c *Client) findLastPrice(ctx context.Context, pair string, result pairResu
 		}
 		if result.header.Round != round {
 			return nil, newGapError(round, result.header)
+		}
+		if !result.isCertified {
+			return nil, &UnknownError{Round: round}
 		}
 	}
 	return &result, nil

@@ -3,10 +3,8 @@ package client_test
 import (
 	"context"
 	"encoding/json"
-	"io"
 	"net/http"
 	"net/http/httptest"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,23 +90,10 @@ func (h *fakeHosts) RoundTrip(request *http.Request) (*http.Response, error) {
 	if !ctxtime.Sleep(request.Context(), delays[state]) {
 		return nil, request.Context().Err()
 	}
-	if from, err := strconv.ParseUint(request.URL.Query().Get("from"), 10, 64); err == nil {
-		number = from
-	}
-	recorder := httptest.NewRecorder()
 	if strings.HasPrefix(request.URL.Path, "/v1/committees/") {
 		h.committeeRequestCount.Add(1)
-		_ = json.NewEncoder(recorder).Encode(h.network.Tip.Committee)
-	} else if round := h.network.Rounds[number]; round != nil {
-		writeRounds(recorder, round)
 	}
-	response := recorder.Result()
-	if request.URL.Path == "/v1/stream" {
-		silence, writer := io.Pipe()
-		context.AfterFunc(request.Context(), func() { writer.CloseWithError(request.Context().Err()) })
-		response.Body = io.NopCloser(io.MultiReader(response.Body, silence))
-	}
-	return response, nil
+	return newHostUpToRound(h.network, number)(request)
 }
 
 // readSteadily reads 200 times a second, and returns the highest latency and the number of errors.

@@ -11,6 +11,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -45,40 +46,98 @@ func newMemoryHost(network *apitest.Network) memoryHost {
 	return newHostUpToRound(network, network.Tip.Header.Round)
 }
 
+// newHostUpToRound serves the rounds of network up to latestRound.
 func newHostUpToRound(network *apitest.Network, latestRound uint64) memoryHost {
-	var rounds []*chain.Round
+	served := memoryChain{committees: maps.Clone(network.Committees)}
 	for _, number := range slices.Sorted(maps.Keys(network.Rounds)) {
 		if number <= latestRound {
-			rounds = append(rounds, network.Rounds[number])
+			served.rounds = append(served.rounds, network.Rounds[number])
 		}
 	}
-	committees := maps.Clone(network.Committees)
-	return func(request *http.Request) (*http.Response, error) {
-		query, name := request.URL.Query(), path.Base(request.URL.Path)
-		var hash chain.Hash
-		switch {
-		case hash.UnmarshalText([]byte(name)) == nil:
-			if committees[hash] == nil {
-				return newRefusal(schema.CodeNotFound)
-			}
-			return newJSONResponse(http.StatusOK, committees[hash])
-		case name == "handovers":
-			return newJSONResponse(http.StatusOK, listHandovers(rounds, query.Get("committee")))
-		}
+	return served.serveRequest
+}
 
-		selected := selectRounds(rounds, request)
-		switch {
-		case name == "stream":
-			return newStreamResponse(request, func(w io.Writer) { writeRounds(w, selected...) })
-		case query.Has("pairs"):
-			return newJSONResponse(http.StatusOK, listPairRounds(selected, committees, query.Get("pairs")))
-		case len(selected) == 0:
-			return newRefusal(schema.CodeNotPublished)
+// memoryChain implements the routes that the client uses, for a chain from its first round on.
+type memoryChain struct {
+	rounds     []*chain.Round
+	committees map[chain.Hash]*chain.Committee
+}
+
+func (c memoryChain) serveRequest(request *http.Request) (*http.Response, error) {
+	query, name := request.URL.Query(), path.Base(request.URL.Path)
+	var hash chain.Hash
+	var treeSize, index uint64
+	if _, err := fmt.Sscanf(request.URL.Path, "/v1/history/%d/%d", &treeSize, &index); err == nil {
+		if proof := c.proveHistory(treeSize, index); proof != nil {
+			return newJSONResponse(http.StatusOK, proof)
 		}
-		recorder := httptest.NewRecorder()
-		writeRounds(recorder, selected...)
-		return recorder.Result(), nil
+		return newRefusal(schema.CodeBehind)
 	}
+	switch {
+	case hash.UnmarshalText([]byte(name)) == nil:
+		if c.committees[hash] == nil {
+			return newRefusal(schema.CodeNotFound)
+		}
+		return newJSONResponse(http.StatusOK, c.committees[hash])
+	case name == "handovers":
+		return newJSONResponse(http.StatusOK, listHandovers(c.rounds, query.Get("committee")))
+	}
+
+	selected := selectRounds(c.rounds, request)
+	var window *chain.HistoryWindow
+	if name == "latest" && query.Has("proof") {
+		window = c.readWindow(selected[0].Header.HistorySize())
+	}
+	switch {
+	case name == "stream":
+		return newStreamResponse(request, func(w io.Writer) { writeRounds(w, selected...) })
+	case query.Has("pairs"):
+		list := listPairRounds(selected, c.committees, query.Get("pairs"))
+		if name == "latest" {
+			list.Rounds[0].History = window
+			return newJSONResponse(http.StatusOK, list.Rounds[0])
+		}
+		if last := len(selected) - 1; last >= 0 {
+			list.Rounds[last].HistoryProof = c.proveHistory(parseParameter(request, "tree_size"), selected[last].Header.HistorySize())
+		}
+		return newJSONResponse(http.StatusOK, list)
+	case len(selected) == 0:
+		return newRefusal(schema.CodeNotPublished)
+	}
+	recorder := httptest.NewRecorder()
+	if window != nil {
+		_, _ = recorder.Write(schema.AppendFrame(nil, schema.FrameHistory, window.Encode()))
+	}
+	writeRounds(recorder, selected...)
+	return recorder.Result(), nil
+}
+
+// listLeaves returns the first count leaves of the history, or nil if the chain has fewer.
+func (c memoryChain) listLeaves(count uint64) (leaves []chain.Hash) {
+	if count >= uint64(len(c.rounds)) {
+		return nil
+	}
+	for _, child := range c.rounds[1 : count+1] {
+		leaves = append(leaves, child.Header.ParentLeaf())
+	}
+	return leaves
+}
+
+func (c memoryChain) proveHistory(treeSize, index uint64) *chain.HistoryProof {
+	whole := chain.HistoryWindow{Leaves: c.listLeaves(treeSize)}
+	if proof, err := whole.Prove(treeSize, index); err == nil {
+		return &proof
+	}
+	return nil
+}
+
+func (c memoryChain) readWindow(treeSize uint64) *chain.HistoryWindow {
+	leaves, start := c.listLeaves(treeSize), treeSize-min(treeSize, schema.WindowLeafCount)
+	window := &chain.HistoryWindow{Leaves: leaves[start:]}
+	for size, leaf := range leaves[:start] {
+		window.Frontier = window.Frontier.Append(uint64(size), leaf)
+	}
+	return window
 }
 
 func parseParameter(request *http.Request, name string) uint64 {
@@ -97,7 +156,7 @@ func selectRounds(rounds []*chain.Round, request *http.Request) []*chain.Round {
 		}
 	}
 	if from == 0 {
-		from = max(rounds[len(rounds)-1].Header.Round, parseParameter(request, "min_round"))
+		from = rounds[len(rounds)-1].Header.Round
 	}
 	selected := slices.DeleteFunc(slices.Clone(rounds), func(round *chain.Round) bool { return round.Header.Round < from })
 	if limit > 0 {
@@ -117,10 +176,11 @@ func listHandovers(rounds []*chain.Round, committeeHash string) (list schema.Han
 
 func listPairRounds(rounds []*chain.Round, committees map[chain.Hash]*chain.Committee, pair string) (list schema.RoundList) {
 	for _, round := range rounds {
-		committee := committees[round.Header.CommitteeHash]
-		index := committee.FindPair(pair)
-		result := schema.NewPairResult(pair, round.Results[index])
-		result.MerklePath = chain.NewResultTree(round.Header.FormatVersion, committee, round.Results).Path(index)
+		committee, result := committees[round.Header.CommitteeHash], schema.PairResult{Pair: pair, Status: schema.CodeUnknownPair}
+		if index := committee.FindPair(pair); index >= 0 {
+			result = schema.NewPairResult(pair, round.Results[index])
+			result.MerklePath = chain.NewResultTree(round.Header.FormatVersion, committee, round.Results).Path(index)
+		}
 		list.Rounds = append(list.Rounds,
 			schema.Round{CertifiedHeader: chain.NewCertifiedHeader(round), Prices: []schema.PairResult{result}})
 	}
@@ -163,5 +223,26 @@ func (h memoryHost) overridePath(urlPath string, override memoryHost) memoryHost
 			return override(request)
 		}
 		return h(request)
+	}
+}
+
+// overrideProofs returns a host that passes the requests for history proofs to override.
+func (h memoryHost) overrideProofs(override memoryHost) memoryHost {
+	return func(request *http.Request) (*http.Response, error) {
+		if strings.HasPrefix(request.URL.Path, "/v1/history/") {
+			return override(request)
+		}
+		return h(request)
+	}
+}
+
+// omitAttachedProofs returns a host that attaches no window or path to an answer, as a node that lacks those leaves does.
+func (h memoryHost) omitAttachedProofs() memoryHost {
+	return func(request *http.Request) (*http.Response, error) {
+		query, stripped := request.URL.Query(), request.Clone(request.Context())
+		query.Del("proof")
+		query.Del("tree_size")
+		stripped.URL.RawQuery = query.Encode()
+		return h(stripped)
 	}
 }

@@ -65,8 +65,18 @@ func (c *Client) GetPriceHistory(ctx context.Context, pair string, from uint64, 
 	return entries, nil
 }
 
+// getPairResult takes a normalized pair.
+func (s *Snapshot) getPairResult(pair string) pairResult {
+	result := pairResult{header: &s.Header, committee: s.Committee, isCertified: true}
+	if index := s.Committee.FindPair(pair); index >= 0 {
+		result.result, result.isListed = s.round.Results[index], true
+	}
+	return result
+}
+
+// needsFormat1Listing reports whether only the committees of version 1 can tell if pair is delisted in the round of r.
 func (r pairResult) needsFormat1Listing(pair string) bool {
-	return !r.isListed && r.committee.FindFormerPair(pair) == nil
+	return r.isCertified && !r.isListed && r.committee.FindFormerPair(pair) == nil
 }
 
 // getPairPrice is convertPairResult, after any requests that tell a delisted pair from an unknown one.
@@ -97,16 +107,12 @@ func (c *Client) getCachedResult(key pairRound) (result pairResult, isCached boo
 	return result, isCached && c.trust.IsVerified(result.header.Hash())
 }
 
-// newPairRoundAttempt reads the first published round from key.round on. It fails if that round lacks its certificate,
-// which another endpoint may have.
+// newPairRoundAttempt reads the first published round from key.round on.
 func (c *Client) newPairRoundAttempt(key pairRound) failover.AttemptFunc[pairResult] {
 	return func(ctx context.Context, e *apiclient.Client) (pairResult, error) {
 		results, err := c.fetchPairRange(ctx, e, key.pair, key.round, 1)
 		if err != nil {
 			return pairResult{}, err
-		}
-		if !results[0].isCertified && results[0].header.Round == key.round {
-			return pairResult{}, &UnknownError{Round: key.round}
 		}
 		c.pairResults.Add(key, results[0])
 		return results[0], nil
@@ -128,15 +134,20 @@ func (c *Client) fetchPairResults(ctx context.Context, e *apiclient.Client, pair
 		query += fmt.Sprintf("&proof=true&tree_size=%d", max(anchor.Header.HistorySize(), 1))
 	}
 	rounds, err := e.GetPairRounds(ctx, pair, query, limit)
-	followsRestart := func(round schema.Round) bool { return round.FollowsRestart() }
-	if !hasHistoryProofs(anchor) && slices.ContainsFunc(rounds, followsRestart) {
+	hasFormat2 := func(round schema.Round) bool { return round.FormatVersion != chain.Format1 }
+	if !hasHistoryProofs(anchor) && slices.ContainsFunc(rounds, hasFormat2) {
 		// The endpoint has format 2, and omits an uncertified base unless it is asked for proofs.
 		rounds, err = e.GetPairRounds(ctx, pair, query+"&proof=true", limit)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return c.newSource(e).verifyPairRounds(ctx, pair, rounds, trust.Attachments{Anchor: anchor, Proof: rounds[len(rounds)-1].HistoryProof})
+	s := c.newSource(e)
+	results, err := s.verifyPairRounds(ctx, pair, rounds, trust.Attachments{Anchor: anchor, Proof: rounds[len(rounds)-1].HistoryProof})
+	if err != nil {
+		return nil, err
+	}
+	return results, s.completeBaseResults(ctx, pair, results)
 }
 
 // hasHistoryProofs reports whether the network has reached format 2. Nodes of earlier releases refuse a request for proofs.
@@ -160,6 +171,9 @@ func (s source) verifyPairRounds(
 	for index := range rounds {
 		// A pointer into rounds would retain the whole response.
 		results[index] = pairResult{header: new(rounds[index].Header), isCertified: isCertified[index]}
+		if !isCertified[index] {
+			continue
+		}
 		if err := s.verifyPairResult(ctx, pair, rounds[index].Prices, &results[index]); err != nil {
 			return nil, err
 		}

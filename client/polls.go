@@ -25,6 +25,8 @@ type pollState struct {
 	nextTimes map[*apiclient.Client]time.Time
 	// lastPolls has the last poll of each endpoint.
 	lastPolls map[*apiclient.Client]poll
+	// timeoutTimes has the time at which a cross-check last timed out at each endpoint.
+	timeoutTimes map[*apiclient.Client]time.Time
 	// followedSince is when the first subscription began.
 	followedSince time.Time
 	// newest is the newest answer.
@@ -120,9 +122,19 @@ func (c *Client) startPolls(excluded *apiclient.Client) {
 			done := make(chan struct{})
 			c.polls.nextTimes[e] = now.Add(c.options.RequestTimeout + c.computeOverdueDelay())
 			c.polls.lastPolls[e] = poll{done, now.Add(c.options.HedgeDelay)}
+			if now.Sub(c.polls.timeoutTimes[e]) < c.options.HedgeDelay {
+				c.polls.lastPolls[e] = poll{done, now}
+			}
 			c.tasks.Start(func(ctx context.Context) { c.pollLatestRound(ctx, e, done) })
 		}
 	}
+}
+
+// recordTimeout keeps a read that has just waited for e in vain from waiting for its poll too.
+func (c *Client) recordTimeout(e *apiclient.Client) {
+	c.polls.mutex.Lock()
+	defer c.polls.mutex.Unlock()
+	c.polls.timeoutTimes[e] = time.Now()
 }
 
 func (c *Client) pollLatestRound(ctx context.Context, e *apiclient.Client, done chan<- struct{}) {

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -54,7 +55,7 @@ func (c *Client) readLatestRoundForPair(ctx context.Context, pair string) (*Snap
 // *NoPriceError, a *SkippedError, an *UnknownError, ErrNotPublished, ErrDelisted or ErrNotListed.
 func (c *Client) GetPriceAt(ctx context.Context, pair string, round uint64) (*Price, error) {
 	pair, err := chain.NormalizePair(pair)
-	if err := cmp.Or(err, checkRoundNumber("round", round), c.trust.CheckRoot(), c.checkTruncation()); err != nil {
+	if err := cmp.Or(err, checkRoundNumber("round", round), c.checkHistoryAccess(ctx)); err != nil {
 		return nil, err
 	}
 	if snapshot := c.getCachedRound(round); snapshot != nil && snapshot.Committee.FindPair(pair) >= 0 {
@@ -64,14 +65,28 @@ func (c *Client) GetPriceAt(ctx context.Context, pair string, round uint64) (*Pr
 	result, isCached := c.getCachedResult(key)
 	if !isCached {
 		result, err = c.pairReads.ShareOrRepeatFetch(ctx, key, isFinalAnswer, func(ctx context.Context) (pairResult, error) {
-			return readHistory(ctx, c, failover.SmallRead, round, c.newPairRoundAttempt(key))
+			return fetchHistory(ctx, c, failover.SmallRead, round, c.newPairRoundAttempt(key))
 		})
 	}
 	if err != nil {
-		return nil, unwrapUnknown(err)
+		return nil, err
 	}
 	if result.header.Round != round {
 		return nil, newGapError(round, result.header)
 	}
 	return c.getPairPrice(ctx, pair, result)
+}
+
+// GetTotalWeight returns the total weight of the committee that certified price, which the client has returned.
+// If price.TotalWeight is 0, it downloads that committee.
+func (c *Client) GetTotalWeight(ctx context.Context, price *Price) (uint64, error) {
+	checkpoint := c.trust.GetCheckpoint()
+	if price.Round > checkpoint.Header.Round {
+		return 0, fmt.Errorf("price.Round is %d, expected at most the newest verified round %d", price.Round, checkpoint.Header.Round)
+	}
+	committee, err := c.GetCommittee(ctx, checkpoint.FindTerm(price.Round).CommitteeHash)
+	if err != nil {
+		return 0, err
+	}
+	return committee.TotalWeight(), nil
 }

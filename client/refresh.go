@@ -23,13 +23,26 @@ type refreshState struct {
 	done <-chan struct{}
 }
 
+// checkHistoryAccess returns why the checkpoint can prove no past round, or nil.
+func (c *Client) checkHistoryAccess(ctx context.Context) error {
+	c.confirmStaleRoot(ctx)
+	return cmp.Or(c.trust.CheckRoot(), c.checkTruncation())
+}
+
 // readHistory is tryEndpoints for past rounds up to lastRound.
 func readHistory[T any](
 	ctx context.Context, c *Client, kind failover.ReadKind, lastRound uint64, attempt failover.AttemptFunc[T],
 ) (zero T, _ error) {
-	if err := cmp.Or(c.trust.CheckRoot(), c.checkTruncation()); err != nil {
+	if err := c.checkHistoryAccess(ctx); err != nil {
 		return zero, err
 	}
+	return fetchHistory(ctx, c, kind, lastRound, attempt)
+}
+
+// fetchHistory is readHistory for a caller that has passed checkHistoryAccess.
+func fetchHistory[T any](
+	ctx context.Context, c *Client, kind failover.ReadKind, lastRound uint64, attempt failover.AttemptFunc[T],
+) (zero T, _ error) {
 	c.prepareRoot(ctx, lastRound)
 	value, err := tryEndpoints(ctx, c, kind, attempt)
 	if errors.Is(err, trust.ErrRetired) && c.trust.IsStale(c.trust.GetCheckpoint()) {

@@ -21,28 +21,30 @@ const MaxRangeRounds = 1000
 
 // GetRound returns a past round, whatever its age. It fails with a *SkippedError, an *UnknownError or ErrNotPublished.
 func (c *Client) GetRound(ctx context.Context, round uint64) (*Snapshot, error) {
-	if err := cmp.Or(checkRoundNumber("round", round), c.trust.CheckRoot(), c.checkTruncation()); err != nil {
+	if err := cmp.Or(checkRoundNumber("round", round), c.checkHistoryAccess(ctx)); err != nil {
 		return nil, err
 	}
 	if snapshot := c.getCachedRound(round); snapshot != nil {
 		return snapshot, nil
 	}
 	snapshot, err := c.roundReads.ShareOrRepeatFetch(ctx, round, isFinalAnswer, func(ctx context.Context) (*Snapshot, error) {
-		return readHistory(ctx, c, failover.SmallRead, round, func(ctx context.Context, e *apiclient.Client) (*Snapshot, error) {
+		return fetchHistory(ctx, c, failover.SmallRead, round, func(ctx context.Context, e *apiclient.Client) (*Snapshot, error) {
 			snapshots, _, err := c.fetchRange(ctx, e, round, 1)
 			if err != nil {
 				return nil, err
 			}
-			if !snapshots[0].round.IsCertified() && snapshots[0].Header.Round == round {
-				return nil, &UnknownError{Round: round} // Another endpoint may have its certificate.
-			}
 			return snapshots[0], nil
 		})
 	})
-	if err == nil && snapshot.Header.Round != round {
+	switch {
+	case err != nil:
+		return nil, err
+	case snapshot.Header.Round != round:
 		return nil, newGapError(round, &snapshot.Header)
+	case !snapshot.round.IsCertified():
+		return nil, &UnknownError{Round: round}
 	}
-	return snapshot, unwrapUnknown(err)
+	return snapshot, nil
 }
 
 // getCachedRound returns nil unless round is in memory, and still proven to be in the chain.
@@ -89,7 +91,7 @@ func (c *Client) fetchRange(ctx context.Context, e *apiclient.Client, from uint6
 	if err := trust.CheckFirstRound(&rounds[0].Header, from); err != nil {
 		return nil, false, err
 	}
-	snapshots, err := c.newSource(e).verifyRounds(ctx, rounds, nil)
+	snapshots, err := c.newSource(e).verifyPastRounds(ctx, rounds)
 	return snapshots, len(rounds) == limit || apiclient.ReachesPageBytes(rounds), err
 }
 

@@ -44,17 +44,13 @@ func newLiveHost(network *apitest.Network, getDelay func(round uint64) time.Dura
 		for getWait(latestRound+1) <= 0 {
 			latestRound++
 		}
-		minRound := parseParameter(request, "min_round")
 		if request.URL.Path == "/v1/stream" {
 			return newStreamResponse(request, func(w io.Writer) {
-				round := cmp.Or(parseParameter(request, "from"), max(latestRound, minRound))
+				round := cmp.Or(parseParameter(request, "from"), latestRound)
 				for ; network.Rounds[round] != nil && ctxtime.Sleep(request.Context(), getWait(round)); round++ {
 					writeRounds(w, network.Rounds[round])
 				}
 			})
-		}
-		if latestRound < minRound {
-			return refuseRequest(request)
 		}
 		return newHostUpToRound(network, latestRound)(request)
 	}

@@ -180,7 +180,7 @@ func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Sn
 		defer c.provingSlots.Release(1)
 	}
 	proofs := source{s.endpoint, c, s.verifier}
-	snapshots, err := proofs.verifyRounds(ctx, rounds, nil)
+	snapshots, err := s.verifyBatch(ctx, rounds)
 	if err != nil || s.parent == nil {
 		return snapshots, cmp.Or(err, trust.CheckFirstRound(first, s.from))
 	}
@@ -194,12 +194,21 @@ func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Sn
 		return snapshots, nil
 	}
 	// The parent of SubscribeAfter may be on another branch than the checkpoint.
-	hasSameSigners := first.CommitteeHash == s.parent.NextCommitteeHash && first.Incarnation == s.parent.Incarnation
-	if hasSameSigners && s.parent.Height > 0 && chain.CheckSameChain(s.parent, first) != nil {
+	mayHideTruncation := first.Supersedes(s.parent) && first.PreviousRound > s.parent.Round
+	if !mayHideTruncation && s.parent.Height > 0 && chain.CheckSameChain(s.parent, first) != nil {
 		parent := chain.CertifiedHeader{Header: *s.parent, HeaderHash: s.parent.Hash()}
 		return nil, s.verifier.RaiseFork(ctx, proofs, &ForkError{Trusted: parent, Conflicting: chain.NewCertifiedHeader(rounds[0])})
 	}
 	return nil, trust.MarkUnverifiable(err)
+}
+
+// verifyBatch verifies consecutive rounds. A view does not wait for the certificate of a restart's base, whose successor replaces it.
+func (s *stream) verifyBatch(ctx context.Context, rounds []*chain.Round) ([]*Snapshot, error) {
+	proofs := source{s.endpoint, s.client, s.verifier}
+	if s.skipsBacklog {
+		return proofs.verifyRounds(ctx, rounds, nil)
+	}
+	return proofs.verifyPastRounds(ctx, rounds)
 }
 
 // verifyLatestRounds verifies the first rounds of a stream from the latest round.
@@ -208,7 +217,7 @@ func (s *stream) verifyLatestRounds(ctx context.Context, rounds []*chain.Round) 
 	if err := c.checkLatestRound(ctx, e, rounds[0], s.minRound); err != nil {
 		return nil, err
 	}
-	snapshots, err := c.newSource(e).verifyRounds(ctx, rounds, nil)
+	snapshots, err := s.verifyBatch(ctx, rounds)
 	last := &rounds[len(rounds)-1].Header
 	if err == nil && !c.isStale(last) && c.isOverdue(last.Round+1) &&
 		c.findNewerRound(ctx, e, snapshots[len(snapshots)-1]).Header.Round > last.Round {

@@ -144,6 +144,7 @@ func (s *Subscription) followEndpoints() error {
 	s.returnDelay = minReturnDelay
 	for retryDelay := failover.MinRetryDelay; ; {
 		if s.from != 0 {
+			s.client.confirmStaleRoot(s.ctx)
 			s.client.prepareRoot(s.ctx, chain.MaxRound)
 		}
 		if err := cmp.Or(s.client.trust.GetFork(), s.verifier.CheckRoot(), s.ctx.Err()); err != nil {

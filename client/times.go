@@ -21,7 +21,7 @@ func (c *Client) GetRoundAtTime(ctx context.Context, at time.Time) (*Snapshot, e
 		if err != nil {
 			return nil, err
 		}
-		return c.newSource(e).verifyRounds(ctx, rounds, nil)
+		return c.newSource(e).verifyPastRounds(ctx, rounds)
 	})
 	if err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func readAtTime[T any](
 		if err != nil {
 			return nil, err
 		}
-		first, isCertified := getHeader(rounds[0])
+		first, _ := getHeader(rounds[0])
 		last, _ := getHeader(rounds[len(rounds)-1])
 		switch {
 		case first.TimestampMs > timeMs:
@@ -83,21 +83,21 @@ func readAtTime[T any](
 			return nil, newNotNewestError(first, timeMs)
 		case last.TimestampMs < timeMs:
 			return nil, newUnprovenError(last, timeMs)
-		case !isCertified:
-			return nil, &UnknownError{Round: first.Round}
 		}
 		return rounds, nil
 	}
 	rounds, err := readHistory(ctx, c, failover.SmallRead, c.genesis.RoundAt(timeMs)+1, attempt)
 	if err != nil {
-		return zero, unwrapUnknown(err)
+		return zero, err
 	}
 
-	first, _ := getHeader(rounds[0])
+	first, isCertified := getHeader(rounds[0])
 	last, _ := getHeader(rounds[len(rounds)-1])
 	switch {
 	case first.TimestampMs > timeMs:
 		return zero, fmt.Errorf("%s is %w, whose timestamp is %s", formatTime(timeMs), ErrBeforeFirstRound, formatTime(first.TimestampMs))
+	case !isCertified:
+		return zero, &UnknownError{Round: first.Round}
 	case last.IsUnknown(first.Round+1) && timeMs >= first.TimestampMs+c.genesis.PeriodMs:
 		return zero, &UnknownError{first.Round + 1, last.Round}
 	}

@@ -50,11 +50,11 @@ func (v *Verifier) RaiseFork(ctx context.Context, source Source, fork *ForkError
 	if len(fork.Trusted.Certificate.Signers) > 0 {
 		committee, err := v.LoadCommittee(ctx, source, fork.Trusted.CommitteeHash)
 		if err != nil {
-			return NewUnverifiableError("the answer contradicts the checkpoint, round %d, which may be damaged: its committee is missing: %s",
-				fork.Trusted.Round, err.Error())
+			return NewUnverifiableError("the answer contradicts round %d of %s, which may be damaged: its committee is missing: %s",
+				fork.Trusted.Round, v.options.RootName, err.Error())
 		}
 		if err := checkStoredCertificate(v.options.Genesis, committee, &fork.Trusted); err != nil {
-			return NewUnverifiableError("the answer contradicts the checkpoint: %w", err)
+			return NewUnverifiableError("the answer contradicts %s: %w", v.options.RootName, err)
 		}
 	}
 

@@ -2,20 +2,20 @@ package trust
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/pico-markets/oracle/chain"
 )
 
-// compareFormat1Root checks that source has the header of root, unless it has pruned that round. Format 1 has no proof of descent.
+// compareFormat1Root fails if source promptly shows another header in the round of root. Format 1 has no proof of descent,
+// and a missing answer passes, because a refused read of history must not stop the latest price.
 func (v *Verifier) compareFormat1Root(ctx context.Context, source Source, root *Checkpoint) error {
-	header, err := source.GetFirstHeader(ctx, root.Header.Round)
+	requestCtx, cancel := context.WithTimeout(ctx, v.options.Format1CheckTimeout)
+	defer cancel()
+	header, err := source.GetFirstHeader(requestCtx, root.Header.Round)
 	switch {
-	case errors.Is(err, ErrPruned), err == nil && header.Hash() == root.Header.Hash():
-		return nil
-	case err != nil:
-		return fmt.Errorf("%w: no answer for the verified round %d: %s", ErrUnavailable, root.Header.Round, err.Error())
+	case err != nil || header.Hash() == root.Header.Hash():
+		return ctx.Err()
 	case chain.CheckSameChain(&root.Header, &header.Header) == nil:
 		return NewUnverifiableError("answer is for round %d, expected the verified round %d", header.Round, root.Header.Round)
 	}

@@ -48,6 +48,10 @@ type Options struct {
 	MaxAge           time.Duration
 	IsExpiredTrusted bool
 	Now              func() time.Time
+	// Format1CheckTimeout bounds the wait for a source's version of a checkpoint of format 1.
+	Format1CheckTimeout time.Duration
+	// RootName names the origin of Root in the error for a damaged checkpoint.
+	RootName string
 	// SaveFork stores the proof of a fork before any other caller sees it. It may be nil.
 	SaveFork func(*ForkError) error
 }
@@ -152,8 +156,8 @@ func (v *Verifier) VerifyHeaders(
 	isProven := root.Header.FormatVersion != chain.Format1 || root.Header.Round == headers[len(headers)-1].Round
 	for index := len(headers) - 1; index >= 0; index-- {
 		header := headers[index]
-		isCertified[index] = !needsCertificate || header.Certificate.Kind != chain.Restart
-		if needsCertificate {
+		isCertified[index] = header.Certificate.Kind != chain.Restart
+		if needsCertificate || !isCertified[index] {
 			if err := v.VerifyCertificate(ctx, source, header); err != nil {
 				return nil, err
 			}
