@@ -38,13 +38,13 @@ func TestBundlesAuditOfflineAndDetectTampering(t *testing.T) {
 		return client.AuditBundle(client.Options{Genesis: network.Genesis, Now: network.Now}, &bundle)
 	}
 	for number, round := range network.Rounds {
-		audit, err := auditBundle(number, func(bundle *client.Bundle) { require.Len(t, bundle.Handovers, int(number-1)/4) })
+		audit, err := auditBundle(number, func(bundle *client.Bundle) { require.Len(t, bundle.Handovers, 2) })
 		require.NoError(t, err)
 		require.Equal(t, round, audit.WireRound())
 	}
 	for reason, edit := range map[string]func(*client.Bundle){
-		"format_version":           func(b *client.Bundle) { b.FormatVersion = 2 },
-		"results_root":             func(b *client.Bundle) { b.Round.Prices[0].Price++ },
+		"format_version":           func(b *client.Bundle) { b.FormatVersion = 3 },
+		"results_root":             func(b *client.Bundle) { b.Round.Prices[0].Low-- },
 		"prices[0].pair":           func(b *client.Bundle) { b.Round.Prices[0].Pair = "T1-USD" },
 		"does not open its commit": func(b *client.Bundle) { b.Transcript.Reveals[0].Prices[0]++ },
 		"transcript has 2 reveals": func(b *client.Bundle) { b.Transcript.Reveals = b.Transcript.Reveals[1:] },
@@ -56,13 +56,17 @@ func TestBundlesAuditOfflineAndDetectTampering(t *testing.T) {
 		_, err := auditBundle(12, edit)
 		require.ErrorContains(t, err, reason)
 	}
+	_, err := auditBundle(2, func(b *client.Bundle) { b.AnchorProof.Path[0][0]++ })
+	require.ErrorContains(t, err, "history_root")
+	_, err = auditBundle(2, func(b *client.Bundle) { b.FormatVersion, b.Anchor, b.AnchorProof = 1, nil, nil })
+	require.NoError(t, err, "a bundle of version 1 has no anchor")
 }
 
 func TestAuditDetectsACertifiedButMiscomputedRound(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(1)
 	round := network.Rounds[1]
-	round.Results[0].Price++
+	alterPrice(round)
 	round.Header.ResultsRoot = chain.NewResultTree(round.Header.FormatVersion, network.Genesis.Committee, round.Results).Root()
 	round.Certificate = network.Certify(&round.Header, chain.Finalize, 4)
 	oracle := newClient(t, network, client.Options{}, startNode(t, network).URL)
@@ -104,4 +108,26 @@ func TestBundleWithoutEarlyHandoversNeedsACheckpoint(t *testing.T) {
 	auditOptions.CheckpointFile = options.CheckpointFile
 	_, err = client.AuditBundle(auditOptions, bundle)
 	require.NoError(t, err)
+}
+
+func TestRetiredKeysCannotForgeABundle(t *testing.T) {
+	t.Parallel()
+	network, options := newRotatedNetwork(t)
+	options.Genesis, options.Now = network.Genesis, network.Now
+	online := options
+	online.Endpoints = []string{startNode(t, network).URL}
+	for exporter, expectedErr := range map[*apitest.Network]error{newForgedFirstTerm(): client.ErrUnverifiable, newNetwork(1): nil} {
+		bundle, err := newClient(t, exporter, client.Options{}, startNode(t, exporter).URL).ExportBundle(newContext(t), 1)
+		require.NoError(t, err)
+		_, err = client.AuditBundle(options, bundle)
+		require.ErrorIs(t, err, client.ErrUnverifiable)
+		require.ErrorContains(t, err, "--url")
+		_, err = client.AuditBundle(online, bundle)
+		require.ErrorIs(t, err, expectedErr)
+	}
+
+	bundle, err := newClient(t, network, options, online.Endpoints...).ExportBundle(newContext(t), 1)
+	require.NoError(t, err)
+	_, err = client.AuditBundle(options, bundle)
+	require.NoError(t, err, "the anchor of a new export is certified by the current committee")
 }

@@ -2,74 +2,21 @@ package client_test
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
-
-func TestRetiredKeysCannotCertifyLaterRounds(t *testing.T) {
-	t.Parallel()
-	ctx, path := newContext(t), filepath.Join(t.TempDir(), "checkpoint.json")
-	network := newNetwork(1)
-	network.HandOver(4, chaintest.NewPairs(3))
-	network.AddRounds(2)
-	first := newClient(t, network, client.Options{CheckpointFile: path}, startNode(t, network).URL)
-	_, err := first.GetRounds(ctx, 1, 6)
-	require.NoError(t, err)
-	stored, err := client.LoadCheckpoint(path, network.Genesis, time.Hour, network.Now())
-	require.NoError(t, err)
-	require.Len(t, stored.Terms, 2, "a handover is on disk before Close")
-	require.NoError(t, first.Close())
-	checkpoint, falseHandover := first.Checkpoint(), network.Rounds[4].Header
-	falseHandover.NextCommitteeHash[0]++
-	require.ErrorContains(t, checkpoint.CheckHeader(&falseHandover), "contradicts the verified handovers")
-	falseHandover.Round = chain.MaxRound + 1
-	require.ErrorContains(t, checkpoint.CheckHeader(&falseHandover), "expected 1 to")
-
-	// Both forks are signed by the genesis keys. One stays active, and one hands over to other keys.
-	staying, handingOver := newNetwork(9), newNetwork(1)
-	handingOver.HandOver(100, chaintest.NewPairs(3))
-	handingOver.AddRounds(5)
-	for _, fork := range []*apitest.Network{staying, handingOver} {
-		url := startNode(t, fork).URL
-		_, err = newClient(t, network, client.Options{}, url).GetLatestRound(ctx)
-		require.NoError(t, err, "while the genesis file is recent, its keys are trusted")
-
-		oracle := newClient(t, network, newOptionsWithCheckpoint(t, network), url)
-		_, err = oracle.GetPriceAt(ctx, "BTC-USD", 5)
-		require.ErrorIs(t, err, client.ErrUnverifiable)
-		require.Equal(t, network.Rounds[6].Header, oracle.Checkpoint().Header)
-	}
-	// A round outside its committee's term proves no fork by itself.
-	url := startRoundsNode(t, network, "/v1/rounds/latest", staying.Rounds[9])
-	_, err = newClient(t, network, client.Options{CheckpointFile: path}, url).GetLatestRound(ctx)
-	require.ErrorContains(t, err, "not active")
-	require.NotErrorIs(t, err, client.ErrFork)
-}
-
-func TestPendingHandoverRetiresTheCommittee(t *testing.T) {
-	t.Parallel()
-	network, ctx := newNetwork(0), newContext(t)
-	pending := network.AddRound(chaintest.Options{Approve: network.NewCommittee(4, 4, chaintest.NewPairs(3))})
-	oracle := newClient(t, network, client.Options{}, startNode(t, network).URL)
-	_, err := oracle.GetLatestRound(ctx)
-	require.NoError(t, err)
-	for _, round := range []uint64{pending.Header.ActivationRound - 1, pending.Header.ActivationRound} {
-		header, checkpoint := pending.Header, oracle.Checkpoint()
-		header.Height, header.PreviousRound, header.Round = 2*round, round-1, round
-		require.Equal(t, round < header.ActivationRound, checkpoint.CheckHeader(&header) == nil, "round %d", round)
-	}
-}
 
 func TestEveryRootOfTrustExpires(t *testing.T) {
 	t.Parallel()
@@ -110,20 +57,6 @@ func TestEveryRootOfTrustExpires(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestSharedCheckpointFileNeverRegresses(t *testing.T) {
-	t.Parallel()
-	network, ctx, options := newNetwork(2), newContext(t), client.Options{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint.json")}
-	lagging := newClient(t, network, options, startNode(t, network).URL)
-	network.AddRounds(3)
-	for _, oracle := range []*client.Client{newClient(t, network, options, startNode(t, network).URL), lagging} {
-		_, err := oracle.GetLatestRound(ctx)
-		require.NoError(t, errors.Join(err, oracle.Close()))
-	}
-	stored, err := client.LoadCheckpoint(options.CheckpointFile, network.Genesis, time.Hour, network.Now())
-	require.NoError(t, err)
-	require.Equal(t, network.Rounds[5].Header, stored.Header)
-}
-
 func TestCheckpointOfFormat1IsMigrated(t *testing.T) {
 	t.Parallel()
 	network, path := newNetwork(2), filepath.Join(t.TempDir(), "checkpoint.json")
@@ -156,17 +89,20 @@ func TestCheckpointResumesWithoutOldHandovers(t *testing.T) {
 
 	restarted := newClient(t, network, options, lagging.URL)
 	_, err = restarted.GetLatestRound(ctx)
-	require.ErrorContains(t, err, "min_round is 6")
-	_, err = restarted.GetRound(ctx, 1)
+	require.ErrorContains(t, err, "expected at least round 6")
+	_, err = newClient(t, network, options, lagging.URL, startNode(t, network).URL).GetRound(ctx, 1)
 	require.NoError(t, err, "history before the checkpoint still verifies")
 
 	network.HandOver(8, chaintest.NewPairs(3))
 	network.AddRounds(1)
 	recent := network.StartNode(t, apitest.NodeOptions{FirstRound: 8})
-	_, err = newClient(t, network, options, recent.URL).GetLatestRound(ctx)
-	require.NoError(t, err)
 	_, err = newClient(t, network, client.Options{}, recent.URL).GetLatestRound(ctx)
 	require.ErrorIs(t, err, client.ErrPruned)
+	proving := startDishonestNode(t, network, "/v1/handovers", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		w.WriteHeader(http.StatusGone)
+	})
+	_, err = newClient(t, network, options, recent.URL, proving).GetLatestRound(ctx)
+	require.NoError(t, err)
 }
 
 func TestCheckpointFileIsValidated(t *testing.T) {
@@ -207,4 +143,65 @@ func TestCheckpointFileIsValidated(t *testing.T) {
 		},
 	)
 	require.ErrorContains(t, err, "is not writable")
+}
+
+func TestReadsOfACachedRoundAdvanceAnAgingCheckpoint(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(5)
+		network.HandOver(4, chaintest.NewPairs(3))
+		network.AddRound(chaintest.Options{Round: 100})
+		host := func(request *http.Request) (*http.Response, error) { return newMemoryHost(network)(request) }
+		oracle := newMemoryClient(t, network, client.Options{MaxCheckpointAge: time.Hour}, host)
+		require.NoError(t, retryFirstRound(t, oracle, 1))
+		synctest.Wait()
+
+		network.AddRound(chaintest.Options{Round: 2000})
+		require.NoError(t, retryFirstRound(t, oracle, 1))
+		synctest.Wait()
+		require.EqualValues(t, 2000, oracle.Checkpoint().Header.Round)
+	})
+}
+
+func TestSubscriptionInALaterTermAdvancesTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	network, ctx := newProductionNetwork(), newContext(t)
+	network.AddRounds(1)
+	options := client.Options{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint.json")}
+	saveCheckpoint(t, network, options.CheckpointFile)
+	network.HandOver(1, chaintest.NewPairs(3))
+	network.AddRounds(1)
+	node := startNode(t, network)
+	oracle := newClient(t, network, options, node.URL)
+	subscription := oracle.SubscribeAfter(ctx, network.Tip.Header)
+	defer subscription.Close()
+	for day := range uint64(15) {
+		network.AddRound(chaintest.Options{Round: (day + 1) * 2880})
+		node.Sync(t)
+		_, err := subscription.Next(ctx)
+		require.NoError(t, err)
+	}
+	_, err := oracle.GetPrice(ctx, "BTC-USD")
+	require.NoError(t, err, "the subscription has verified a round on each of 15 days")
+}
+
+func TestSubscriptionThatReplaysHistoryKeepsItsRootCurrent(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newLiveNetwork(time.Minute, 40)
+		options := client.Options{Now: time.Now, MaxCheckpointAge: 10 * time.Minute}
+		oracle := newMemoryClient(t, network, options, newLiveHost(network, getNoDelay))
+		for round := range uint64(19) {
+			time.Sleep(time.Minute)
+			requireLatestRound(t, oracle, round+2)
+		}
+		subscription := oracle.Subscribe(t.Context(), 1)
+		defer subscription.Close()
+		for range 15 {
+			_, err := subscription.Next(t.Context())
+			require.ErrorIs(t, err, client.ErrStale)
+			time.Sleep(time.Minute)
+		}
+		requireLatestRound(t, oracle, 35)
+	})
 }

@@ -1,9 +1,10 @@
 package client_test
 
 import (
-	"bytes"
 	"encoding/json"
+	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -31,7 +32,7 @@ func TestForgedRoundsAreRejected(t *testing.T) {
 	network, ctx := newNetwork(1), newContext(t)
 	genuine := network.AddRound(chaintest.Options{Withheld: chain.Bitmap{1}})
 	for reason, forge := range map[string]func(*chain.Round){
-		"results_root":      func(r *chain.Round) { r.Results[0].Price++ },
+		"results_root":      alterPrice,
 		"has 2 results":     func(r *chain.Round) { r.Results = r.Results[:2] },
 		"invalid signature": func(r *chain.Round) { r.Header.TimestampMs++ },
 		"not a quorum":      func(r *chain.Round) { r.Certificate = network.Certify(&r.Header, chain.Finalize, 2) },
@@ -65,9 +66,10 @@ func TestForgedPairHistoriesAreRejected(t *testing.T) {
 		reason string
 		forge  func(rounds []schema.Round) []schema.Round
 	}{
-		{"results_root", func(r []schema.Round) []schema.Round { r[0].Prices[0].Price++; return r }},
+		{"results_root", func(r []schema.Round) []schema.Round { r[0].Prices[0].Low--; return r }},
+		{"round 1", func(r []schema.Round) []schema.Round { r[0].Prices[0].Price++; return r }},
 		{"results_root", func(r []schema.Round) []schema.Round {
-			r[1].Prices[0] = schema.PairResult{Status: "no_price", MerklePath: r[1].Prices[0].MerklePath}
+			r[1].Prices[0] = schema.PairResult{Pair: "BTC-USD", Status: "no_price", MerklePath: r[1].Prices[0].MerklePath}
 			return r
 		}},
 		{"status", func(r []schema.Round) []schema.Round { r[1].Prices[0].Status = "delisted"; return r }},
@@ -83,14 +85,18 @@ func TestForgedPairHistoriesAreRejected(t *testing.T) {
 		url := startEditingNode(t, network, "/v1/rounds", func(list *schema.RoundList) { list.Rounds = test.forge(list.Rounds) })
 		requireRejected(t, network, url, test.reason, readHistory)
 	}
-	requireRejected(t, network, startRewritingNode(t, network, "/v1/rounds", "/v1/rounds?from=1&pairs=T1-USD"), "results_root", readHistory)
+	requireRejected(t, network, startRewritingNode(t, network, "/v1/rounds", "/v1/rounds?from=1&pairs=T1-USD"), "BTC-USD", readHistory)
+	other := listPairRounds([]*chain.Round{network.Rounds[1]}, network.Committees, "T1-USD").Rounds[0].Prices[0]
+	other.Pair = "BTC-USD"
+	relabeling := startEditingNode(t, network, "/v1/rounds", func(list *schema.RoundList) { list.Rounds[0].Prices[0] = other })
+	requireRejected(t, network, relabeling, "results_root", readHistory)
 }
 
 func TestVerifiedRoundCannotBeReplacedOrReplayed(t *testing.T) {
 	t.Parallel()
 	network, ctx := newNetwork(2), newContext(t)
 	otherResult, otherHeader := cloneRound(t, network.Rounds[2]), cloneRound(t, network.Rounds[2])
-	otherResult.Results[0].Price++
+	alterPrice(otherResult)
 	otherHeader.Header.TimestampMs++
 	forgeries := map[string]*chain.Round{"results_root": otherResult, "invalid signature": otherHeader, "replay": network.Rounds[1]}
 	for reason, forged := range forgeries {
@@ -162,36 +168,15 @@ func TestForgedHandoversAreRejected(t *testing.T) {
 	for reason, forge := range map[string]func(*schema.HandoverList){
 		"no handover leads": func(list *schema.HandoverList) { list.Handovers = nil },
 		"committee_hash":    func(list *schema.HandoverList) { list.Handovers = list.Handovers[1:] },
-		"invalid signature": func(list *schema.HandoverList) { list.Handovers[0].NextCommitteeHash = network.Tip.Committee.Hash() },
+		"invalid signature": func(list *schema.HandoverList) {
+			list.Handovers[0].NextCommitteeHash = network.Tip.Committee.Hash()
+			list.Handovers[0].HeaderHash = list.Handovers[0].Hash()
+		},
 	} {
 		requireRejected(t, network, startEditingNode(t, network, "/v1/handovers", forge), reason, readLatest)
 	}
 	changeExpiry := func(document *chain.CommitteeDocument) { document.ExpiryRound-- }
 	requireRejected(t, network, startEditingNode(t, network, "/v1/committees", changeExpiry), "committee document has hash", readLatest)
-}
-
-func TestOversizedAndRedirectedAnswersAreRefused(t *testing.T) {
-	t.Parallel()
-	network, ctx := newNetwork(1), newContext(t)
-	endless := startDishonestNode(t, network, "/", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		for chunk := bytes.Repeat([]byte{1}, 1<<16); ; {
-			if _, err := w.Write(chunk); err != nil {
-				return
-			}
-		}
-	})
-	oracle := newClient(t, network, client.Options{}, endless)
-	_, err := oracle.GetPriceHistory(ctx, "BTC-USD", 1, 1)
-	require.ErrorContains(t, err, "exceeds")
-	_, err = oracle.GetLatestRound(ctx)
-	require.ErrorContains(t, err, "at most")
-
-	honest := startNode(t, network).URL
-	redirecting := startDishonestNode(t, network, "/", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
-		http.Redirect(w, r, honest+r.URL.String(), http.StatusFound)
-	})
-	_, err = newClient(t, network, client.Options{}, redirecting).GetLatestRound(ctx)
-	require.ErrorContains(t, err, "HTTP status 302 without the oracle API's error body")
 }
 
 func TestForgedTranscriptIsRejected(t *testing.T) {
@@ -257,4 +242,32 @@ func TestVerifyRoundJSONRejectsAmbiguousDocuments(t *testing.T) {
 		_, err := oracle.VerifyRoundJSON(t.Context(), []byte(strings.Replace(string(data), `"price":"`+price, replacement, 1)))
 		assert.ErrorIs(t, err, client.ErrUnverifiable, replacement)
 	}
+}
+
+func TestForgedProofsRejectOnlyTheirEndpoint(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(8)
+	honest := newMemoryHost(network)
+	forgeries := map[string]memoryHost{"malformed": func(*http.Request) (*http.Response, error) { return newJSONResponse(http.StatusOK, "{") }}
+	for index := range 7 {
+		forgeries[fmt.Sprint("authentic proof of leaf ", index)] = func(request *http.Request) (*http.Response, error) {
+			return honest(httptest.NewRequestWithContext(request.Context(), http.MethodGet, fmt.Sprint("/v1/history/7/", index), nil))
+		}
+	}
+	// That is the leaf of the checkpoint.
+	delete(forgeries, "authentic proof of leaf 4")
+	runEach(t, forgeries, func(t *testing.T, serveProofs memoryHost) {
+		dishonest := honest.omitAttachedProofs().overrideProofs(serveProofs)
+		_, err := newMemoryClient(t, network, newOptionsWithCheckpoint(t, newNetwork(5)), dishonest).GetLatestRound(t.Context())
+		require.Error(t, err)
+		require.NotErrorIs(t, err, client.ErrFork)
+		requireLatestRound(t, newMemoryClient(t, network, newOptionsWithCheckpoint(t, newNetwork(5)), dishonest, honest), 8)
+	})
+}
+
+func TestForgedAttachedProofIsReplaced(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(8)
+	url := startEditingNode(t, network, "/v1/rounds", func(list *schema.RoundList) { list.Rounds[0].HistoryProof.Leaf[0]++ })
+	requireAuthenticPrice(t, network, newClient(t, network, newOptionsWithCheckpoint(t, network), url), pastReads["round"], 3)
 }

@@ -14,37 +14,12 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/support/jsonfile"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
-// newBranch shares rounds 1 to 3 with newNetwork, and continues with other prices in the given rounds.
-func newBranch(rounds ...uint64) *apitest.Network {
-	branch := newNetwork(3)
-	for _, round := range rounds {
-		options := newConstantPrices(chain.MinPrice)
-		options.Round = round
-		branch.AddRound(options)
-	}
-	return branch
-}
-
-// requireFork checks that err holds a proof that anyone can verify.
-func requireFork(t *testing.T, network *apitest.Network, err error) client.ForkError {
-	t.Helper()
-	var fork *client.ForkError
-	require.ErrorAs(t, err, &fork)
-	require.ErrorIs(t, err, client.ErrFork)
-	require.Error(t, chain.CheckSameChain(&fork.Trusted.Header, &fork.Conflicting.Header))
-	for _, header := range []chain.CertifiedHeader{fork.Trusted, fork.Conflicting} {
-		require.NoError(t, header.Verify(network.Genesis.NetworkID(), network.Committees[header.CommitteeHash], &header.Certificate))
-	}
-	return *fork
-}
-
 func TestCheckpointDetectsEveryOtherBranch(t *testing.T) {
 	t.Parallel()
-	// In real time, a pause of the process could let the hedge overtake the branch check.
+	// In real time, a pause of the process could let the hedge overtake the proof.
 	synctest.Test(t, checkEveryOtherBranch)
 }
 
@@ -110,7 +85,7 @@ func TestForkStopsEveryReadOfTheClient(t *testing.T) {
 	kept := waitForRound(t, view, 0)
 
 	_, err = oracle.GetRounds(ctx, 4, 1)
-	require.Equal(t, network.Rounds[4].Header, requireFork(t, network, err).Trusted.Header, "a round before the checkpoint")
+	require.Equal(t, network.Rounds[4].Header.Height, requireFork(t, network, err).Conflicting.Height, "a round before the checkpoint")
 	_, latestErr := oracle.GetPrice(ctx, "BTC-USD")
 	_, cachedErr := oracle.GetRound(ctx, 6)
 	_, keptErr := kept.GetPrice("BTC-USD")
@@ -153,48 +128,6 @@ func TestForkThatANodeHoldsIsVerified(t *testing.T) {
 	requireFork(t, network, err)
 }
 
-func TestProcessesThatShareACheckpointDetectAFork(t *testing.T) {
-	t.Parallel()
-	network, ctx, options := newNetwork(4), newContext(t), client.Options{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint.json")}
-	first, second := newClient(
-		t,
-		network,
-		options,
-		startNode(t, network).URL,
-	), newClient(
-		t,
-		network,
-		options,
-		startNode(t, newBranch(4)).URL,
-	)
-	_, err := first.GetLatestRound(ctx)
-	require.NoError(t, err)
-	_, err = second.GetLatestRound(ctx)
-	requireFork(t, network, err)
-}
-
-func TestLongRetiredKeysCannotStopAClient(t *testing.T) {
-	t.Parallel()
-	network, ctx := newNetwork(1), newContext(t)
-	network.HandOver(4, chaintest.NewPairs(3))
-	network.AddRound(chaintest.Options{Round: 100})
-	forging := startRoundsNode(t, network, "/v1/rounds/latest", newBranch(4).Rounds[4])
-	var failure error
-	options := client.Options{
-		MaxCheckpointAge:       time.Minute,
-		TrustExpiredCheckpoint: true,
-		OnEndpointError:        func(_ string, err error) { failure = err },
-	}
-	oracle := newClient(t, network, options, forging, startNode(t, network).URL)
-	_, err := oracle.Subscribe(ctx, 100).Next(ctx)
-	require.NoError(t, err)
-	_, err = oracle.GetPrice(ctx, "BTC-USD")
-	require.NoError(t, err)
-	require.Error(t, chain.CheckSameChain(&network.Rounds[4].Header, &newBranch(4).Rounds[4].Header))
-	require.ErrorIs(t, failure, client.ErrUnverifiable)
-	require.NotErrorIs(t, failure, client.ErrFork)
-}
-
 func TestForkAtAHandoverThatANodeHoldsIsVerified(t *testing.T) {
 	t.Parallel()
 	network, branch := newNetwork(1), newNetwork(1)
@@ -204,26 +137,98 @@ func TestForkAtAHandoverThatANodeHoldsIsVerified(t *testing.T) {
 	lateHandover := branch.AddRound(chaintest.Options{Round: handover.Header.Round + 1})
 	require.Equal(t, handover.Header.Height, lateHandover.Header.Height)
 	for followed, conflicting := range map[*apitest.Network]*chain.Round{network: lateHandover, branch: handover} {
+		atHandover := newOptionsWithCheckpoint(t, followed)
 		followed.AddRounds(4)
-		options := client.Options{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint.json")}
-		saveCheckpoint(t, followed, options.CheckpointFile)
-		forked := startNode(t, followed)
+		forked, honest := startNode(t, followed), startNode(t, followed)
 		require.ErrorIs(t, forked.Store.RecordFork(conflicting), store.ErrFork)
-		_, err := newClient(t, followed, options, forked.URL, startNode(t, followed).URL).GetPrice(newContext(t), "BTC-USD")
+		_, err := newClient(t, followed, atHandover, forked.URL, honest.URL).GetPrice(newContext(t), "BTC-USD")
 		requireFork(t, followed, err)
+		_, err = newClient(t, followed, newOptionsWithCheckpoint(t, followed), forked.URL, honest.URL).GetPrice(newContext(t), "BTC-USD")
+		require.NoError(t, err, "the next committee has chosen a branch, and retired keys stop no client")
 	}
 }
 
-func TestForkAgainstACheckpointOfFormat1SurvivesARestart(t *testing.T) {
+func TestForkAcrossAHandoverIsDetected(t *testing.T) {
 	t.Parallel()
-	network, options := newNetwork(4), client.Options{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint.json")}
-	terms := []client.Term{{FirstRound: 1, CommitteeHash: network.Genesis.Committee.Hash()}}
-	require.NoError(
-		t,
-		jsonfile.Write(options.CheckpointFile, client.Checkpoint{FormatVersion: 1, Header: *network.Tip.Header, Terms: terms}, 0o600),
-	)
-	for _, url := range []string{startNode(t, newBranch(4)).URL, startNode(t, network).URL} {
-		_, err := newClient(t, network, options, url).GetPrice(newContext(t), "BTC-USD")
-		require.ErrorIs(t, err, client.ErrFork)
+	network, branch := newNetwork(3), newHandoverBranch(24, 4)
+	network.HandOver(4, chaintest.NewPairs(3))
+	network.AddRounds(10)
+	runEach(t, latestReads, func(t *testing.T, read latestRead) {
+		_, err := read(t, newMemoryClient(t, branch, newOptionsWithCheckpoint(t, network), newMemoryHost(branch)))
+		fork := requireFork(t, branch, err)
+		require.Equal(t, chain.NewCertifiedHeader(network.Rounds[18]), fork.Trusted)
+		require.Equal(t, chain.NewCertifiedHeader(branch.Rounds[40]), fork.Conflicting)
+	})
+}
+
+// The checkpoint precedes the fork, and both branches leave its committee.
+func TestTwoSuccessorsOfOneCommitteeRaiseTheAlarm(t *testing.T) {
+	t.Parallel()
+	network := newHandoverBranch(4, 4)
+	branches := map[string]*apitest.Network{"one handover": newHandoverBranch(4, 100), "two handovers": newHandoverBranch(4, 100, 200)}
+	runEach(t, branches, func(t *testing.T, branch *apitest.Network) {
+		oracle := newMemoryClient(t, branch, newOptionsWithCheckpoint(t, newNetwork(3)), newMemoryHost(branch), newMemoryHost(network))
+		_, err := oracle.GetPrice(t.Context(), "BTC-USD")
+		fork := requireFork(t, branch, err)
+		require.NotEqual(t, fork.Trusted.NextCommitteeHash, fork.Conflicting.NextCommitteeHash)
+	})
+}
+
+func TestBranchOfAnInventedCommitteeRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		branch := newHandoverBranch(4, 100)
+		branch.Rounds[8].Certificate = branch.Rounds[7].Certificate
+		_, err := newMemoryClient(t, branch, newOptionsWithCheckpoint(t, newNetwork(10)), newMemoryHost(branch)).GetLatestRound(t.Context())
+		require.ErrorIs(t, err, chain.ErrInvalidSignature)
+		require.NotErrorIs(t, err, client.ErrFork)
+	})
+}
+
+func TestConcurrentReadsOfTwoBranchesRaiseTheAlarm(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		branch := newBranch(4, 5, 6, 7, 8, 9)
+		slow := newMemoryHost(branch).overrideProofs(newMemoryHost(branch).addLatency(100 * time.Millisecond))
+		oracle := newMemoryClient(t, branch, newOptionsWithCheckpoint(t, newNetwork(3)),
+			newMemoryHost(newNetwork(4)).overridePath("/v1/rounds", refuseRequest), slow.overridePath("/v1/rounds/latest", refuseRequest))
+		rangeErrors := make(chan error)
+		go func() {
+			_, err := oracle.GetRounds(t.Context(), 7, 2)
+			rangeErrors <- err
+		}()
+		synctest.Wait()
+		requireLatestRound(t, oracle, 4)
+		require.EqualValues(t, 4, requireFork(t, branch, <-rangeErrors).Trusted.Round)
+	})
+}
+
+func TestSubscribeAfterAParentOfAnotherBranchRaisesAFork(t *testing.T) {
+	t.Parallel()
+	for parentRound, branch := range map[uint64]*apitest.Network{5: newBranch(4, 5), 20: newHandoverBranch(4, 4)} {
+		synctest.Test(t, func(t *testing.T) {
+			network := newNetwork(int(parentRound + parentRound/5))
+			host := newMemoryHost(network)
+			if branch.Tip.Header.Round > parentRound {
+				host = newMemoryHost(branch).overridePath("/v1/rounds/latest", host)
+			}
+			oracle := newMemoryClient(t, network, client.Options{}, host)
+			requireLatestRound(t, oracle, network.Tip.Header.Round)
+			subscription := oracle.SubscribeAfter(t.Context(), &branch.Rounds[parentRound].Header)
+			defer subscription.Close()
+			_, err := subscription.Next(newContext(t))
+			require.ErrorIs(t, err, client.ErrFork, "parent %d", parentRound)
+		})
 	}
+}
+
+func TestReadAfterCloseStillDetectsALongerBranch(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(5)
+	options := newOptionsWithCheckpoint(t, network)
+	oracle := newClient(t, network, options, startNode(t, newBranch(4, 5, 6, 7, 8)).URL)
+	require.NoError(t, oracle.Close())
+
+	_, err := oracle.GetLatestRound(newContext(t))
+	require.ErrorIs(t, err, client.ErrFork)
 }

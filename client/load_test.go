@@ -20,6 +20,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 const roundTrip = 170 * time.Millisecond
@@ -197,8 +198,8 @@ func TestHistoryReadsAreSharedAndBounded(t *testing.T) {
 			})
 		}
 		readers.Wait()
-		require.Equal(t, map[string]int{"first": 50}, hosts.takeRequestCounts())
-		require.Equal(t, 32, hosts.maxRunning)
+		require.Equal(t, map[string]int{"first": 50, "second": 1, "validator": 1}, hosts.takeRequestCounts(), "with one cross-check")
+		require.Equal(t, 28, hosts.maxRunning)
 	})
 }
 
@@ -250,4 +251,145 @@ func TestUnchangedLatestRoundIsNotSentAgain(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, 1, fullAnswerCount.Load())
+}
+
+func TestLatestReadNeedsNoHistory(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(2)
+	options := newOptionsWithCheckpoint(t, network)
+	network.AddRounds(5)
+	for name, serveHistory := range map[string]http.HandlerFunc{
+		"overloaded": func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, `{"error":{"code":"overloaded"}}`, http.StatusServiceUnavailable)
+		},
+		"hung": func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+	} {
+		url := startDishonestNode(t, network, "/v1/", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				honest.ServeHTTP(w, r)
+			} else {
+				serveHistory(w, r)
+			}
+		})
+		oracle := newClient(t, network, options, url)
+		price, err := oracle.GetPrice(newContext(t), "BTC-USD")
+		require.NoError(t, err, name)
+		require.Equal(t, network.Tip.Header.Round, price.Round)
+		require.NoError(t, oracle.CompleteForkChecks(t.Context()))
+		require.NoError(t, oracle.Close())
+		network.AddRounds(5)
+	}
+}
+
+func TestHungHistoryLeavesAConnectionForTheLatestRound(t *testing.T) {
+	t.Parallel()
+	const maxConcurrentReads = 32
+	network := newNetwork(40)
+	options := newOptionsWithCheckpoint(t, network)
+	options.RequestTimeout = time.Hour
+	network.AddRounds(3)
+	var requestCount atomic.Int32
+	node := network.StartNode(t, newDishonestOptions("/v1/", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if r.URL.Path == "/v1/rounds/latest" || r.URL.Path == "/v1/stream" {
+			honest.ServeHTTP(w, r)
+			return
+		}
+		requestCount.Add(1)
+		<-r.Context().Done()
+	}))
+	oracle := newClient(t, network, options, node.URL)
+	requireLatestRound(t, oracle, 43)
+
+	var historyReads sync.WaitGroup
+	t.Cleanup(historyReads.Wait)
+	for index := range uint64(maxConcurrentReads) {
+		historyReads.Go(func() { _, _ = oracle.GetRounds(t.Context(), 1, 2) })
+		historyReads.Go(func() { _, _ = oracle.GetRound(t.Context(), index+1) })
+	}
+	require.Eventually(t, func() bool { return requestCount.Load() == maxConcurrentReads }, 10*time.Second, time.Millisecond)
+
+	subscriptions := make([]*client.Subscription, 50)
+	for index := range subscriptions {
+		subscriptions[index] = oracle.SubscribeAfter(t.Context(), network.Tip.Header)
+		defer subscriptions[index].Close()
+	}
+	for range 5 {
+		network.AddRounds(1)
+		node.Sync(t)
+		for _, subscription := range subscriptions {
+			requireRoundsFrom(t, network, subscription, network.Tip.Header.Round)
+		}
+		requireLatestRound(t, oracle, network.Tip.Header.Round)
+	}
+	require.EqualValues(t, maxConcurrentReads, requestCount.Load())
+}
+
+func TestHistoryOnASaturatedLinkStopsNoLatestRead(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(8)
+	synctest.Test(t, func(t *testing.T) {
+		// Each range adds 200 ms to the queue of the link. All requests are sent at the same instant.
+		var rangeCount atomic.Int64
+		host := newMemoryHost(network)
+		oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), func(request *http.Request) (*http.Response, error) {
+			if request.URL.Path == "/v1/rounds" {
+				rangeCount.Add(1)
+			}
+			return host.addLatency(time.Duration(rangeCount.Load()) * 200 * time.Millisecond)(request)
+		})
+		var ranges sync.WaitGroup
+		defer ranges.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range 32 {
+			ranges.Go(func() { _, _ = oracle.GetRounds(ctx, 1, 2) })
+		}
+		synctest.Wait()
+		requireLatestRound(t, oracle, 8)
+	})
+}
+
+func TestSubscriptionsBoundTheirConnectsAndShareACommittee(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(0)
+	handover := network.HandOver(4, chaintest.NewPairs(3))
+	next := network.AddRound(chaintest.Options{})
+	synctest.Test(t, func(t *testing.T) {
+		hosts, oracle := startFakeHosts(t, network)
+		var subscribers sync.WaitGroup
+		for range 600 {
+			subscribers.Go(func() {
+				subscription := oracle.SubscribeAfter(t.Context(), &handover.Header)
+				defer subscription.Close()
+				if snapshot, err := subscription.Next(t.Context()); assert.NoError(t, err) {
+					assert.Equal(t, next.Header, snapshot.Header)
+				}
+			})
+		}
+		subscribers.Wait()
+		require.NoError(t, oracle.Close(), "it ends the requests in the background")
+		require.LessOrEqual(t, hosts.committeeRequestCount.Load(), int64(2), "at most one for each wave of connects")
+		require.LessOrEqual(t, hosts.maxRunning, 512+1)
+	})
+}
+
+func TestSubscriptionStopsReconnectingOnACongestedLink(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(5)
+	synctest.Test(t, func(t *testing.T) {
+		hosts, oracle := startFakeHosts(t, network)
+		hosts.faults = map[string]fault{"first": congested, "second": congested, "validator": congested}
+		subscription := oracle.Subscribe(t.Context(), 5)
+		defer subscription.Close()
+		start := time.Now()
+		requireRoundsFrom(t, network, subscription, 5)
+		require.Equal(t, 5500*time.Millisecond, time.Since(start), "timeouts of 1 s and 2 s, and then the answer")
+
+		second := oracle.Subscribe(t.Context(), 5)
+		defer second.Close()
+		subscription.Close()
+		start = time.Now()
+		requireRoundsFrom(t, network, second, 5)
+		require.Equal(t, 2500*time.Millisecond, time.Since(start), "that endpoint is known to have the round")
+	})
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,13 +12,14 @@ import (
 	"path"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // memoryHost answers without a socket, so that the client's timeouts run in the virtual time of synctest.
@@ -206,43 +208,26 @@ func newStreamResponse(request *http.Request, writeBody func(io.Writer)) (*http.
 	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
 }
 
-// hangRequest is the memoryHost of a paused process.
-func hangRequest(request *http.Request) (*http.Response, error) {
-	<-request.Context().Done()
-	return nil, context.Cause(request.Context())
-}
-
-func refuseRequest(*http.Request) (*http.Response, error) { return newRefusal("overloaded") }
-
-func refuseAsPruned(*http.Request) (*http.Response, error) { return newRefusal(schema.CodePruned) }
-
-// overridePath returns a host that passes the requests for urlPath to override.
-func (h memoryHost) overridePath(urlPath string, override memoryHost) memoryHost {
+// newLiveHost serves each round of network from getDelay after its sample time on.
+func newLiveHost(network *apitest.Network, getDelay func(round uint64) time.Duration) memoryHost {
+	getWait := func(round uint64) time.Duration {
+		return time.Until(getSampleTime(network, round).Add(getDelay(round)))
+	}
 	return func(request *http.Request) (*http.Response, error) {
-		if request.URL.Path == urlPath {
-			return override(request)
+		latestRound := uint64(1)
+		for getWait(latestRound+1) <= 0 {
+			latestRound++
 		}
-		return h(request)
-	}
-}
-
-// overrideProofs returns a host that passes the requests for history proofs to override.
-func (h memoryHost) overrideProofs(override memoryHost) memoryHost {
-	return func(request *http.Request) (*http.Response, error) {
-		if strings.HasPrefix(request.URL.Path, "/v1/history/") {
-			return override(request)
+		if request.URL.Path == "/v1/stream" {
+			return newStreamResponse(request, func(w io.Writer) {
+				round := cmp.Or(parseParameter(request, "from"), latestRound)
+				for ; network.Rounds[round] != nil && ctxtime.Sleep(request.Context(), getWait(round)); round++ {
+					writeRounds(w, network.Rounds[round])
+				}
+			})
 		}
-		return h(request)
+		return newHostUpToRound(network, latestRound)(request)
 	}
 }
 
-// omitAttachedProofs returns a host that attaches no window or path to an answer, as a node that lacks those leaves does.
-func (h memoryHost) omitAttachedProofs() memoryHost {
-	return func(request *http.Request) (*http.Response, error) {
-		query, stripped := request.URL.Query(), request.Clone(request.Context())
-		query.Del("proof")
-		query.Del("tree_size")
-		stripped.URL.RawQuery = query.Encode()
-		return h(stripped)
-	}
-}
+func getNoDelay(uint64) time.Duration { return 0 }

@@ -45,14 +45,25 @@ func fetchHistory[T any](
 ) (zero T, _ error) {
 	c.prepareRoot(ctx, lastRound)
 	value, err := tryEndpoints(ctx, c, kind, attempt)
-	if errors.Is(err, trust.ErrRetired) && c.trust.IsStale(c.trust.GetCheckpoint()) {
-		_, _ = c.readLatestRound(ctx) // Only a later committee can prove the answer.
+	if c.advanceRootAfter(ctx, err) {
 		value, err = tryEndpoints(ctx, c, kind, attempt)
 	}
 	if err := cmp.Or(c.checkTruncation(), err); err != nil {
 		return zero, err
 	}
 	return value, nil
+}
+
+// advanceRootAfter reads the latest round if err shows that the checkpoint could not prove an answer. That finds a handover,
+// a truncation or a fork behind the failure. It reports whether the checkpoint has advanced.
+func (c *Client) advanceRootAfter(ctx context.Context, err error) (hasAdvanced bool) {
+	root := c.trust.GetCheckpoint()
+	needsLaterCommittee := errors.Is(err, trust.ErrRetired) && c.trust.IsStale(root)
+	if !needsLaterCommittee && !errors.Is(err, errNoProof) {
+		return false
+	}
+	_, _ = c.readLatestRound(ctx) // The caller has the error of its own read.
+	return c.getNewestRound() > root.Header.Round
 }
 
 // prepareRoot advances a stale checkpoint that cannot prove the rounds up to lastRound. Each read would otherwise need a cross-check.

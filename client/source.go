@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/pico-markets/oracle/internal/apiclient"
 	"github.com/pico-markets/oracle/internal/failover"
 )
+
+var errNoProof = errors.New("no endpoint proves the answer")
 
 // source supplies the proofs for one endpoint's answers to one verifier.
 type source struct {
@@ -55,9 +58,14 @@ func (s source) FindHistoryProof(ctx context.Context, later *chain.Header, index
 		}
 		return proof, trust.MarkUnverifiable(later.VerifyLeaf(index, *proof))
 	}
-	return c.proofs.paths.ShareFetch(ctx, proofKey{s.Client, later.Hash(), index}, func(ctx context.Context) (*chain.HistoryProof, error) {
+	key := proofKey{s.Client, later.Hash(), index}
+	proof, err := c.proofs.paths.ShareFetch(ctx, key, func(ctx context.Context) (*chain.HistoryProof, error) {
 		return failover.Hedge(ctx, append([]*apiclient.Client{s.Client}, s.listOtherEndpoints()...), c.options.HedgeDelay, fetchProof)
 	})
+	if err != nil {
+		return nil, fmt.Errorf("%w in the history of round %d: %w", errNoProof, later.Round, err)
+	}
+	return proof, nil
 }
 
 func (s source) listOtherEndpoints() []*apiclient.Client {

@@ -210,9 +210,7 @@ func (s *Subscription) recordStreamEnd(e *apiclient.Client, err error, duration 
 		s.returnDelay = min(2*s.returnDelay, maxReturnDelay)
 		return
 	}
-	if errors.Is(err, trust.ErrRetired) && c.trust.IsStale(c.trust.GetCheckpoint()) {
-		_, _ = c.readLatestRound(s.ctx) // Only a later committee can prove the stream's rounds.
-	}
+	c.advanceRootAfter(s.ctx, err)
 	if errors.Is(err, errSilent) {
 		s.extraDelay = min(2*s.extraDelay+minOverdueDelay, c.options.RequestTimeout)
 		// Silence before round 1 is overdue is no failure. The endpoints still rotate, because the local clock may be slow.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -14,25 +15,9 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
-
-// requireRoundsFrom receives the network's rounds from round from to its newest.
-func requireRoundsFrom(t *testing.T, network *apitest.Network, subscription *client.Subscription, from uint64) {
-	t.Helper()
-	for ctx := newContext(t); from <= network.Tip.Header.Round; {
-		batch, err := subscription.NextBatch(ctx)
-		require.NoError(t, err)
-		for _, snapshot := range batch {
-			for network.Rounds[from] == nil {
-				from++
-			}
-			require.Equal(t, network.Rounds[from], snapshot.WireRound())
-			require.Equal(t, snapshot.Header.CommitteeHash, snapshot.Committee.Hash())
-			from++
-		}
-	}
-}
 
 func TestSubscriptionSurvivesStoppedAndSilentEndpoints(t *testing.T) {
 	t.Parallel()
@@ -114,7 +99,7 @@ func TestSubscriptionLeavesDishonestEndpoints(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(4)
 	rounds, forged := network.Rounds, cloneRound(t, network.Rounds[2])
-	forged.Results[0].Price++
+	alterPrice(forged)
 	heartbeatsOnly := startDishonestNode(t, network, "/v1/stream", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 		for ; r.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
 			_, _ = w.Write(schema.AppendFrame(nil, schema.FrameHeartbeat, nil))
@@ -158,27 +143,6 @@ func TestSubscriptionLeavesAnEndpointThatKeepsItStale(t *testing.T) {
 	require.Contains(t, failed, slow)
 }
 
-func TestSubscribeAfterTrustsOnlyItsParent(t *testing.T) {
-	t.Parallel()
-	network, fork := newNetwork(0), newNetwork(0)
-	network.HandOver(4, chaintest.NewPairs(3))
-	parent := network.AddRound(chaintest.Options{})
-	network.HandOver(8, chaintest.NewPairs(3))
-	network.AddRounds(1)
-	fork.AddRounds(9)
-	recent := network.StartNode(t, apitest.NodeOptions{FirstRound: parent.Header.Round + 1})
-	oracle := newMemoryClient(t, network, client.Options{}, newMemoryHost(fork))
-	_, err := oracle.SubscribeAfter(t.Context(), &parent.Header).Next(newContext(t))
-	require.ErrorIs(t, err, client.ErrFork, "the genesis committee has certified a branch without parent")
-
-	uncertified := cloneRound(t, fork.Rounds[6])
-	uncertified.Certificate = fork.Rounds[5].Certificate
-	forging := startRoundsNode(t, fork, "/v1/stream", uncertified)
-	subscription := newClient(t, network, client.Options{}, forging, recent.URL).SubscribeAfter(t.Context(), &parent.Header)
-	defer subscription.Close()
-	requireRoundsFrom(t, network, subscription, parent.Header.Round+1)
-}
-
 func TestNextReportsStaleRoundsAndContinues(t *testing.T) {
 	t.Parallel()
 	network, ctx := newNetwork(1), newContext(t)
@@ -203,23 +167,98 @@ func TestNextReportsStaleRoundsAndContinues(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 }
 
-func TestSubscriptionThatReplaysHistoryKeepsItsRootCurrent(t *testing.T) {
+func TestSubscribeAfterDeliversOnlySuccessorsOfItsParent(t *testing.T) {
+	t.Parallel()
+	network, fork := newNetwork(0), newNetwork(0)
+	network.HandOver(4, chaintest.NewPairs(3))
+	parent := network.AddRound(chaintest.Options{})
+	network.HandOver(8, chaintest.NewPairs(3))
+	network.AddRounds(1)
+	fork.AddRounds(9)
+	recent := network.StartNode(t, apitest.NodeOptions{FirstRound: parent.Header.Round + 1})
+	recent.Backfill(t)
+	oracle := newMemoryClient(t, network, client.Options{}, newMemoryHost(fork))
+	_, err := oracle.SubscribeAfter(t.Context(), &parent.Header).Next(newContext(t))
+	require.ErrorIs(t, err, client.ErrFork, "the genesis committee has certified a branch without parent")
+
+	uncertified := cloneRound(t, fork.Rounds[6])
+	uncertified.Certificate = fork.Rounds[5].Certificate
+	forging := startRoundsNode(t, fork, "/v1/stream", uncertified)
+	subscription := newClient(t, network, client.Options{}, forging, recent.URL).SubscribeAfter(t.Context(), &parent.Header)
+	defer subscription.Close()
+	requireRoundsFrom(t, network, subscription, parent.Header.Round+1)
+}
+
+func TestSubscriptionReturnsToThePreferredEndpoint(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	var isRecovered, isFollowed atomic.Bool
+	preferred := network.StartNode(t, apitest.NodeOptions{Wrap: func(honest http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !isRecovered.Load() {
+				w.WriteHeader(http.StatusBadGateway)
+				return
+			}
+			isFollowed.CompareAndSwap(false, r.URL.Path == "/v1/stream")
+			honest.ServeHTTP(w, r)
+		})
+	}})
+	fallback := startNode(t, network)
+	subscription := newClient(t, network, client.Options{}, preferred.URL, fallback.URL).Subscribe(t.Context(), 0)
+	defer subscription.Close()
+	requireRoundsFrom(t, network, subscription, 1)
+	isRecovered.Store(true)
+	for ctx := newContext(t); !isFollowed.Load(); {
+		require.True(t, ctxtime.Sleep(ctx, 100*time.Millisecond))
+		network.AddRounds(1)
+		preferred.Sync(t)
+		fallback.Sync(t)
+		requireRoundsFrom(t, network, subscription, network.Tip.Header.Round)
+	}
+}
+
+func TestSubscriptionFromTheLatestRoundSkipsTheBacklogOfAnEndpoint(t *testing.T) {
+	t.Parallel()
+	network := newProductionNetwork()
+	network.AddRounds(1)
+	lagging := startNode(t, network).URL
+	network.AddRounds(10)
+
+	subscription := newClient(t, network, client.Options{}, lagging, startNode(t, network).URL).Subscribe(t.Context(), 0)
+	defer subscription.Close()
+	snapshot, err := subscription.Next(newContext(t))
+	require.NoError(t, err)
+	require.EqualValues(t, 11, snapshot.Header.Round)
+}
+
+func TestSubscriptionFromTheLatestRoundReportsAHalt(t *testing.T) {
+	t.Parallel()
+	network := newProductionNetwork()
+	network.AddRounds(1)
+	lagging := startNode(t, network).URL
+	network.AddRounds(10)
+	network.AdvanceClock(time.Hour)
+
+	subscription := newClient(t, network, client.Options{}, lagging, startNode(t, network).URL).Subscribe(t.Context(), 0)
+	defer subscription.Close()
+	_, err := subscription.Next(newContext(t))
+	stale, isStale := errors.AsType[*client.StaleError](err)
+	require.True(t, isStale, err)
+	require.EqualValues(t, 11, stale.Round)
+}
+
+func TestSubscriptionLeavesAnEndpointThatFallsBehindGradually(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network := newLiveNetwork(time.Minute, 40)
-		options := client.Options{Now: time.Now, MaxCheckpointAge: 10 * time.Minute}
-		oracle := newMemoryClient(t, network, options, newLiveHost(network, getNoDelay))
-		for round := range uint64(19) {
-			time.Sleep(time.Minute)
-			requireLatestRound(t, oracle, round+2)
-		}
+		network := newLiveNetwork(500*time.Millisecond, 100)
+		lagging := newLiveHost(network, func(round uint64) time.Duration { return time.Duration(round) * 100 * time.Millisecond })
+		oracle := newMemoryClient(t, network, client.Options{Now: time.Now}, lagging, newLiveHost(network, getNoDelay))
 		subscription := oracle.Subscribe(t.Context(), 1)
 		defer subscription.Close()
-		for range 15 {
-			_, err := subscription.Next(t.Context())
-			require.ErrorIs(t, err, client.ErrStale)
-			time.Sleep(time.Minute)
+		for range network.Rounds {
+			snapshot, err := subscription.Next(newContext(t))
+			require.NoError(t, err)
+			require.Less(t, time.Since(time.UnixMilli(snapshot.TimestampMs())), 4*time.Second, "round %d", snapshot.Header.Round)
 		}
-		requireLatestRound(t, oracle, 35)
 	})
 }

@@ -27,9 +27,6 @@ const (
 // StaleHeader is "true" or "false" in a binary response for the latest value.
 const StaleHeader = "Oracle-Stale"
 
-// MinRoundHeader holds the JSON of the certified header of the first round from the parameter min_round on, if the answer skips it.
-const MinRoundHeader = "Oracle-Min-Round"
-
 // Error is a refusal by a node.
 type Error struct {
 	Code    string `json:"code"`

@@ -50,6 +50,9 @@ func (v *Verifier) proveAncestor(
 	if v.ancestors.Contains(root.newAncestorKey(header.HeaderHash)) {
 		return false, nil
 	}
+	if !root.HasCommittee(header.CommitteeHash) {
+		return false, v.reportConflict(ctx, source, root, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *header})
+	}
 	if root.Header.FormatVersion == chain.Format1 && header.Height+2 < root.Header.Height {
 		return true, v.acceptFormat1Header(ctx, source, root, header)
 	}

@@ -28,7 +28,10 @@ func (v *Verifier) reportConflict(ctx context.Context, source Source, root *Chec
 	case root.Header.Supersedes(&header.Header):
 		err = NewUnverifiableError("round %d is not in the chain after restart %d", header.Round, root.Header.Incarnation)
 	case !root.HasCommittee(header.CommitteeHash):
-		_, err = v.followHandovers(ctx, source, root, header)
+		var handovers []*chain.CertifiedHeader
+		if handovers, err = v.followHandovers(ctx, source, root, header); err == nil {
+			conflict.Conflicting, conflict.Proof = *handovers[0], nil
+		}
 	// A checkpoint that is a handover still rests on the certificate of the committee that it retires.
 	case root.IsRetired(header.CommitteeHash) && (header.Height != root.Header.Height || header.CommitteeHash != root.Header.CommitteeHash):
 		err = fmt.Errorf("round %d is not in the verified chain: %w", header.Round, ErrRetired)

@@ -97,7 +97,9 @@ type readError struct {
 	// Trusted and Conflicting prove a fork.
 	Trusted     *chain.CertifiedHeader `json:"trusted,omitempty"`
 	Conflicting *chain.CertifiedHeader `json:"conflicting,omitempty"`
-	Truncation  *client.TruncatedError `json:"truncation,omitempty"`
+	// HistoryProof completes that proof if the two headers alone are no contradiction.
+	HistoryProof *chain.HistoryProof    `json:"history_proof,omitempty"`
+	Truncation   *client.TruncatedError `json:"truncation,omitempty"`
 }
 
 // newReadError passes nil through.
@@ -114,7 +116,7 @@ func newReadError(err error) *readError {
 	}
 	output.Truncation, _ = errors.AsType[*client.TruncatedError](err)
 	if fork, ok := errors.AsType[*client.ForkError](err); ok {
-		output.Trusted, output.Conflicting = &fork.Trusted, &fork.Conflicting
+		output.Trusted, output.Conflicting, output.HistoryProof = &fork.Trusted, &fork.Conflicting, fork.Proof
 	}
 	return output
 }

@@ -38,10 +38,16 @@ func newReaderFixture(t *testing.T, genesisTime time.Time) *readerFixture {
 	network.Tip.Header = network.Genesis.Header()
 	network.HandOver(4, chaintest.NewPairs(2))
 	network.AddRound(chaintest.Options{Round: 7, Withheld: chain.Bitmap{1}, Price: func(member, pair int) chain.Price {
-		price, _ := chain.PriceFromFloat(float64((1 - pair) * (98 + member)))
+		price, _ := chain.PriceFromFloat(float64(1-pair) * (99.8 + 0.1*float64(member)))
 		return price
 	}})
 	return &readerFixture{t, network.StartNode(t, apitest.NodeOptions{}), network.WriteGenesis(t), network}
+}
+
+// dropLatestRound makes the next round of the network a rival of round 7.
+func (f *readerFixture) dropLatestRound() {
+	f.network.Tip = chain.NewTip(f.network.Genesis, f.network.Rounds[4], f.network.Genesis.Committee, f.network.Tip.Committee)
+	delete(f.network.Rounds, 7)
 }
 
 func (f *readerFixture) runOffline(arguments ...string) (string, error) {
@@ -74,7 +80,8 @@ func TestPriceCommand(t *testing.T) {
 	f := newReaderFixture(t, time.Now())
 	f.requireOutput("price btc/usd", nil, "BTC-USD 100 low 100 high 100 weight 3/4 round 7")
 	f.requireOutput("price BTC-USD --json", nil, `{"pair":"BTC-USD","status":"priced","price":"100",`, `"round":7,`, `"stale":false}`)
-	f.requireOutput("price T1-USD --json", client.ErrNoPrice, `{"pair":"T1-USD","status":"no_price","round":7,`, `"code":"no_price"`)
+	f.requireOutput("price T1-USD --json", client.ErrNoPrice, `{"pair":"T1-USD","status":"no_price","reason":"no_sources",`, `"round":7,`,
+		`"code":"no_price"`)
 	f.requireOutput("price T1-USD --last-priced", nil, "round 4")
 	f.requireOutput("price T2-USD --json", client.ErrDelisted, `{"error":{"code":"delisted"`)
 	f.requireOutput("price T2-USD --round 4", nil, "T2-USD", "round 4")
@@ -108,6 +115,8 @@ func TestWatchCommand(t *testing.T) {
 	f.requireOutput("watch t2/usd T1-USD --from 4 --count 2", nil, "T2-USD 1", "rounds 5 to 6 skipped round 7",
 		"T2-USD delisted", "T1-USD no_price")
 	f.requireOutput("watch NOPE-USD", client.ErrNotListed)
+	f.requireOutput("watch BTC-USD NOPE-USD", client.ErrNotListed)
+	f.requireOutput("watch BTC-USD T2-USD --count 1", nil, "BTC-USD 100", "T2-USD delisted")
 	output, err := f.runOnline("watch", "--json", "--from", "1", "--count", "5")
 	require.NoError(t, err)
 	var summaries [][2]int
@@ -124,7 +133,7 @@ func TestWatchCommand(t *testing.T) {
 
 func TestAuditAndExportCommands(t *testing.T) {
 	f, path := newReaderFixture(t, time.Now()), filepath.Join(t.TempDir(), "bundle.json")
-	f.requireOutput("audit 7 --pair btc-usd", nil, "member-4 1 withheld -", "member-5 1 99 -100.00",
+	f.requireOutput("audit 7 --pair btc-usd", nil, "member-4 1 withheld -", "member-5 1 99.9 -10.00",
 		"Round 7 is verified", "4 sealed and 3 counted of 4", "1 priced, 1 no_price")
 	f.requireOutput("audit 6", client.ErrSkipped)
 	_, err := f.runOnline("export", "7", "--out", path)
@@ -143,7 +152,7 @@ func TestAuditAndExportCommands(t *testing.T) {
 
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(path, bytes.Replace(data, []byte(`"99"`), []byte(`"98"`), 1), 0o600))
+	require.NoError(t, os.WriteFile(path, bytes.Replace(data, []byte(`"99.9"`), []byte(`"99.8"`), 1), 0o600))
 	output, err = f.runOffline("audit", "--bundle", path)
 	require.ErrorIs(t, err, client.ErrUnverifiable)
 	require.Empty(t, output)
@@ -152,7 +161,7 @@ func TestAuditAndExportCommands(t *testing.T) {
 func TestMembersCommand(t *testing.T) {
 	f := newReaderFixture(t, time.Now())
 	f.requireOutput("members --from 5", nil, "Rounds 5 to 7: 1 published",
-		"MAX BPS member-4 1 1 0 1 - - - - -", "member-5 1 1 0 0 50.0% 0.0% 0.0% 100.00 100.00")
+		"MAX BPS member-4 1 1 0 1 - - - - -", "member-5 1 1 0 0 50.0% 0.0% 0.0% 10.00 10.00")
 	f.requireOutput("members --to 4 --json", nil, `{"from":1,"to":4,"round_count":4,`)
 }
 
@@ -186,7 +195,7 @@ func TestTimeAndDerivedPriceCommands(t *testing.T) {
 		client.ErrIncomplete, `"covered_ms":1000`, `"code":"incomplete"`)
 
 	f.requireOutput("history T2-USD --from 4", nil, "round 4", "T2-USD 1", "rounds 5 to 6 skipped round 7", "T2-USD delisted")
-	f.requireOutput("history T1-USD --from 7 --json", nil, `{"pair":"T1-USD","status":"no_price","round":7,`)
+	f.requireOutput("history T1-USD --from 7 --json", nil, `{"pair":"T1-USD","status":"no_price",`, `"last_priced_round":4,"round":7,`)
 	f.requireOutput("history NOPE-USD", client.ErrNotListed)
 	f.requireOutput("pairs", nil, "ROUND 7 BTC-USD listed T1-USD listed T2-USD delisted after round 4")
 }
@@ -194,7 +203,7 @@ func TestTimeAndDerivedPriceCommands(t *testing.T) {
 func TestDefaultCheckpointDetectsAFork(t *testing.T) {
 	f := newReaderFixture(t, time.Now())
 	f.requireOutput("price BTC-USD", nil)
-	f.network.Tip.Header, f.network.Rounds[7] = &f.network.Rounds[4].Header, nil
+	f.dropLatestRound()
 	f.network.AddRound(chaintest.Options{Round: 9})
 	f.node = f.network.StartNode(t, apitest.NodeOptions{})
 	f.requireOutput("price BTC-USD --json", client.ErrFork, `{"error":{"code":"fork"`, `"trusted":{`, `"conflicting":{`, ".json.fork")
@@ -205,7 +214,7 @@ func TestDefaultCheckpointDetectsAFork(t *testing.T) {
 func TestCommandsReportAForkOnce(t *testing.T) {
 	f := newReaderFixture(t, time.Now())
 	f.requireOutput("price BTC-USD", nil)
-	f.network.Tip.Header, f.network.Rounds[7] = &f.network.Rounds[4].Header, nil
+	f.dropLatestRound()
 	f.network.AddRound(chaintest.Options{Round: 9})
 	f.node = f.network.StartNode(t, apitest.NodeOptions{})
 	for _, commandLine := range []string{"price BTC-USD", "rate BTC-T1", "history BTC-USD", "pairs", "watch", "checkpoint"} {
@@ -215,40 +224,38 @@ func TestCommandsReportAForkOnce(t *testing.T) {
 	}
 }
 
-func TestCommandWaitsForASlowForkCheck(t *testing.T) {
-	f := newReaderFixture(t, time.Now())
-	f.requireOutput("price BTC-USD", nil)
-	f.network.Tip.Header, f.network.Rounds[7] = &f.network.Rounds[4].Header, nil
-	for round := uint64(9); round <= 12; round++ {
-		f.network.AddRound(chaintest.Options{Round: round})
-	}
-	f.node = f.network.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true, Wrap: func(next http.Handler) http.Handler {
+// startNodeWithSlowProofs attaches no proof to its latest round, and serves a history proof after delay.
+func (f *readerFixture) startNodeWithSlowProofs(delay time.Duration) {
+	f.node = f.network.StartNode(f.t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == "/v1/rounds/7" {
-				time.Sleep(1500 * time.Millisecond)
+			r.URL.RawQuery = strings.TrimSuffix(r.URL.RawQuery, "&proof=true")
+			if strings.HasPrefix(r.URL.Path, "/v1/history/") {
+				time.Sleep(delay)
 			}
 			next.ServeHTTP(w, r)
 		})
 	}})
-	f.requireOutput("price BTC-USD --json --timeout 1m", client.ErrFork, `{"error":{"code":"fork"`)
 }
 
-func TestPriceThatBecomesStaleDuringTheForkChecksIsReportedAsStale(t *testing.T) {
-	// Round 9 becomes stale 2.5 s after readTime: after the read, and before the timeout of its check.
+func TestCommandWaitsForASlowProof(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	f.requireOutput("price BTC-USD", nil)
+	f.dropLatestRound()
+	for round := uint64(7); round <= 12; round++ {
+		f.network.AddRound(chaintest.Options{Round: round})
+	}
+	f.startNodeWithSlowProofs(1500 * time.Millisecond)
+	f.requireOutput("price BTC-USD --json --timeout 1m", client.ErrFork, `{"error":{"code":"fork"`, `"history_proof":{"leaf"`)
+}
+
+func TestPriceThatBecomesStaleDuringItsProofIsReportedAsStale(t *testing.T) {
+	// Round 9 becomes stale 2.5 s after readTime: after its arrival, and before its proof.
 	readTime := time.Now().Add(3 * time.Second)
 	f := newReaderFixture(t, readTime.Add(-10*time.Minute-8500*time.Millisecond))
 	f.requireOutput("checkpoint", nil, "Round: 7")
 	time.Sleep(time.Until(readTime))
 	f.network.AddRounds(2)
-	f.node = f.network.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true, Wrap: func(next http.Handler) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == "/v1/rounds/7" {
-				<-r.Context().Done()
-				return
-			}
-			next.ServeHTTP(w, r)
-		})
-	}})
+	f.startNodeWithSlowProofs(3 * time.Second)
 	f.requireOutput("price BTC-USD --json --timeout 4s", client.ErrStale, `"round":9,`, `"stale":true`)
 }
 
@@ -310,4 +317,66 @@ func TestPairThatWasAddedAndRemovedIsDelistedInEveryCommand(t *testing.T) {
 	f.requireOutput("watch T4-USD", client.ErrDelisted)
 	f.requireOutput(fmt.Sprintf("watch T4-USD --count 1 --from %d", round), nil, "T4-USD delisted")
 	f.requireOutput(fmt.Sprintf("history T4-USD --from %d", round), client.ErrDelisted, "T4-USD delisted")
+}
+
+func TestCommandsShowBoundsAndApplyTheReadersLimits(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	f.network.AddRound(chaintest.Options{
+		Price:  func(int, int) chain.Price { return f.network.Rounds[7].Results[0].Price },
+		Bounds: func(int, int) chain.Bounds { return chain.Bounds{Lower: 80, Upper: 80, Age: 30} },
+	})
+	f.node.Sync(t)
+	const bounds = "estimate 100 bounds 99.206349 to 100.8 evidence age 30s"
+	_, err := f.runOnline("price", "BTC-USD")
+	require.ErrorContains(t, err, "no_price in round 8: too_uncertain  estimate 100  bounds 99.206349 to 100.8")
+	f.requireOutput("price BTC-USD --json", client.ErrNoPrice,
+		`"estimate":"100","lower_bound":"99.206349","upper_bound":"100.8","evidence_age_ms":30000,"reason":"too_uncertain","last_priced_round":7`)
+	for _, commandLine := range []string{"watch BTC-USD --count 1", "history BTC-USD --from 8", "audit 8 --pair BTC-USD"} {
+		f.requireOutput(commandLine, nil, "BTC-USD no_price reason too_uncertain "+bounds)
+	}
+	f.requireOutput("price BTC-USD --tolerance-bps 100", nil, "BTC-USD 100 not firm round 8", bounds)
+	f.requireOutput("watch BTC-USD --count 1 --tolerance-bps 100", nil, "BTC-USD 100 not firm "+bounds)
+	f.requireOutput("price BTC-USD --tolerance-bps 100 --max-evidence-age 29s", client.ErrNoPrice)
+	f.requireOutput("price BTC-USD --round 7 --tolerance-bps 5", client.ErrNoPrice)
+	_, err = f.runOnline("price", "BTC-USD", "--tolerance-bps", "-1")
+	require.ErrorContains(t, err, "--tolerance-bps is -1")
+}
+
+func TestCommandsReportATruncationUntilItIsAcknowledged(t *testing.T) {
+	f, path := newReaderFixture(t, time.Now()), filepath.Join(t.TempDir(), "orphan.json")
+	f.network.AddRounds(1)
+	base := f.network.Tip
+	orphan := f.network.AddRound(chaintest.Options{})
+	f.node.Sync(t)
+	f.requireOutput("price BTC-USD", nil, "round 9")
+	f.network.Tip = base
+	delete(f.network.Rounds, 9)
+	f.network.Restart(12)
+	f.network.AddRounds(2)
+	f.node = f.network.StartNode(t, apitest.NodeOptions{})
+	require.NoError(t, f.node.Store.PutOrphan(orphan, f.network.Transcripts[9]))
+
+	f.requireOutput("price BTC-USD", nil, "round 13")
+	f.requireOutput("price BTC-USD --round 8 --json", client.ErrTruncated,
+		`"code":"truncated"`, `"truncation":{"base_round":8,"restart":12,"lost_round":9}`)
+	f.requireOutput("watch", client.ErrTruncated)
+	f.requireOutput("export 9 --out "+path, nil, "the orphan of round 9")
+	f.requireOutput("audit --bundle "+path, nil, "It is an ORPHAN")
+	f.requireOutput("checkpoint --acknowledge-truncation 11", client.ErrTruncated)
+	f.requireOutput("checkpoint --acknowledge-truncation 12", nil, "Round: 13")
+	f.requireOutput("price BTC-USD --round 9 --json", client.ErrUnknown, `"code":"unknown"`, `"next_round":12`)
+	f.requireOutput("history BTC-USD --from 8", nil, "rounds 9 to 11 unknown round 12")
+	f.requireOutput("watch --from 8 --count 2", nil, "rounds 9 to 11 unknown round 12")
+}
+
+func TestCommandsPrintNoKeyOfAURL(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	var output bytes.Buffer
+	root := cli.NewRootCommand()
+	root.SetArgs([]string{"watch", "--count", "1", "--genesis", f.genesisFile, "--url", f.node.URL + "/secret-key", "--url", f.node.URL})
+	root.SetOut(&output)
+	root.SetErr(&output)
+	require.NoError(t, root.ExecuteContext(t.Context()))
+	require.Contains(t, output.String(), f.node.URL+"/redacted-")
+	require.NotContains(t, output.String(), "secret")
 }

@@ -6,10 +6,12 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,11 +44,19 @@ type Network struct {
 
 // NewNetwork returns a chain without rounds, which began at genesisTime.
 func NewNetwork(memberCount, pairCount int, genesisTime time.Time) *Network {
-	builder := chaintest.NewBuilder(memberCount, pairCount, genesisTime.UnixMilli())
+	return newNetwork(chaintest.NewBuilder(memberCount, pairCount, genesisTime.UnixMilli()))
+}
+
+// NewFormat1Network is NewNetwork for a chain that has format 1 until IsFormat1 is cleared.
+func NewFormat1Network(memberCount, pairCount int, genesisTime time.Time) *Network {
+	return newNetwork(chaintest.NewFormat1Builder(memberCount, pairCount, genesisTime.UnixMilli()))
+}
+
+func newNetwork(builder *chaintest.Builder) *Network {
 	network := &Network{
 		Builder: builder, Genesis: builder.Tip.Genesis, Rounds: map[uint64]*chain.Round{}, Transcripts: map[uint64]*chain.Transcript{},
 	}
-	network.timeMs.Store(genesisTime.UnixMilli())
+	network.timeMs.Store(network.Genesis.GenesisTimeMs)
 	return network
 }
 
@@ -125,9 +135,7 @@ type NodeOptions struct {
 	// FirstRound, if not 0, starts the store at that checkpoint.
 	FirstRound         uint64
 	WithoutTranscripts bool
-	// WithoutMinRoundHeader makes a client depend on its separate branch check, as an earlier release does.
-	WithoutMinRoundHeader bool
-	Wrap                  func(http.Handler) http.Handler
+	Wrap               func(http.Handler) http.Handler
 }
 
 // Node is a store with its API on a loopback port.
@@ -166,9 +174,6 @@ func (n *Network) StartNode(t Test, options NodeOptions) *Node {
 	server, err := api.New(options.API)
 	require.NoError(t, err)
 	var handler http.Handler = server
-	if options.WithoutMinRoundHeader {
-		handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { server.ServeHTTP(minRoundFilter{w}, r) })
-	}
 	if options.Wrap != nil {
 		handler = options.Wrap(handler)
 	}
@@ -225,5 +230,28 @@ func (n *Node) Sync(t Test) {
 	}
 	if len(rounds) > 0 {
 		require.NoError(t, n.Store.Append(rounds...))
+	}
+}
+
+// Backfill stores the history leaves and handovers before FirstRound, as a running node does.
+func (n *Node) Backfill(t Test) {
+	var window chain.HistoryWindow
+	var handovers []chain.CertifiedHeader
+	for _, number := range slices.Sorted(maps.Keys(n.network.Rounds)) {
+		round := n.network.Rounds[number]
+		if round.Header.PreviousRound > 0 {
+			window.Leaves = append(window.Leaves, round.Header.ParentLeaf())
+		}
+		if round.Header.IsHandover() && number < n.options.FirstRound {
+			handovers = append(handovers, chain.NewCertifiedHeader(round))
+		}
+	}
+	if _, end := n.Store.FindMissingHistory(); end > 0 {
+		window.Leaves = window.Leaves[:end]
+		require.NoError(t, n.Store.PutHistoryWindow(end, window))
+	}
+	for _, handover := range slices.Backward(handovers) {
+		committees := n.network.Committees
+		require.NoError(t, n.Store.PutHandover(&handover, committees[handover.CommitteeHash], committees[handover.NextCommitteeHash]))
 	}
 }

@@ -173,7 +173,10 @@ func (e *editor) editFrame(frame []byte) []byte {
 func (e *editor) alterRound(round *chain.Round) {
 	var header chain.CertifiedHeader
 	if err := convertJSON(e.alterField(toTree(chain.NewCertifiedHeader(round))), &header); err != nil {
-		round.Results[e.random.IntN(len(round.Results))].Price++
+		// The encoding of format 2 holds a firm price as its estimate.
+		result := &round.Results[e.random.IntN(len(round.Results))]
+		result.Price++
+		result.Estimate++
 		return
 	}
 	round.Header = header.Header

@@ -25,7 +25,8 @@ const (
 // fixture is a chain whose checkpoint is one hour and one handover old. Rounds were skipped before
 // the latest one, so that it alone is fresh and every read has one right answer.
 type fixture struct {
-	network *apitest.Network
+	network   *apitest.Network
+	honestURL string
 	// input lacks the endpoints and the reads.
 	input   testcase.Case
 	options liar.Options
@@ -39,6 +40,8 @@ type expectation struct {
 	outcomes []string
 }
 
+func expect(read testcase.Read, outcomes ...string) expectation { return expectation{read, outcomes} }
+
 func newNetwork() *apitest.Network {
 	network := apitest.NewNetwork(4, 3, time.UnixMilli(1_800_000_000_000))
 	network.Genesis.PeriodMs = periodMs
@@ -47,40 +50,56 @@ func newNetwork() *apitest.Network {
 	return network
 }
 
-func newFixture(t *testing.T) *fixture {
+// extendToCheckpoint returns the chain of the fixture up to its checkpoint.
+func extendToCheckpoint() *apitest.Network {
 	network := newNetwork()
 	network.HandOver(4, chaintest.NewPairs(3))
 	network.AddRound(chaintest.Options{Round: firstCurrentRound})
 	network.AddRounds(10)
-	lagging := network.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true}).URL
-	checkpoint := readCheckpoint(t, network, lagging)
+	return network
+}
 
-	network.AddRounds(100)
+// extendToLatestRound completes the result of extendToCheckpoint.
+func extendToLatestRound(network *apitest.Network) {
+	network.AddRounds(int(firstCurrentRound + 110 - network.Tip.Header.Round))
 	network.HandOver(5, chaintest.NewPairs(3))
 	network.AddRounds(15)
 	network.AddRound(chaintest.Options{Round: network.Tip.Header.Round + 4, Price: func(_, pair int) chain.Price {
 		return []chain.Price{chain.MinPrice + 7, chain.NoPrice, chain.MinPrice}[pair]
 	}})
-	honest := network.StartNode(t, apitest.NodeOptions{}).URL
+}
 
+func startNode(t *testing.T, network *apitest.Network) string {
+	return network.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true}).URL
+}
+
+func newFixture(t *testing.T) *fixture {
+	network := extendToCheckpoint()
+	lagging := startNode(t, network)
+	checkpoint := readCheckpoint(t, network, lagging)
+	extendToLatestRound(network)
+
+	f := newHonestFixture(t, network, checkpoint)
+	f.options.Branches = []string{lagging, startBranchWithCurrentTimes(t, network), startBranchWithCurrentRounds(t, network)}
+	f.options.CertifyWithRetiredKeys = func(header *chain.Header) chain.Certificate {
+		header.CommitteeHash = network.Genesis.Committee.Hash()
+		return network.Certify(header, chain.Finalize, 3)
+	}
+	return f
+}
+
+// newHonestFixture returns a fixture whose proxy has only the answers of an honest node of network.
+func newHonestFixture(t *testing.T, network *apitest.Network, checkpoint string) *fixture {
+	honest := network.StartNode(t, apitest.NodeOptions{}).URL
 	genesis, err := json.Marshal(network.Genesis)
 	require.NoError(t, err)
 	return &fixture{
-		network: network, currentCheckpoint: readCheckpoint(t, network, honest),
+		network: network, honestURL: honest, currentCheckpoint: readCheckpoint(t, network, honest),
 		input: testcase.Case{
 			Genesis: string(genesis), NetworkID: network.Genesis.NetworkID().String(), Checkpoint: checkpoint,
 			NowMs: network.Now().UnixMilli(), RequestTimeoutMs: client.DefaultRequestTimeout.Milliseconds(),
 		},
-		options: liar.Options{
-			Upstream: honest,
-			Timeout:  client.DefaultRequestTimeout,
-			Branches: []string{lagging, startBranchWithCurrentTimes(t, network), startBranchWithCurrentRounds(t, network)},
-			Headers:  listHeaders(network),
-			CertifyWithRetiredKeys: func(header *chain.Header) chain.Certificate {
-				header.CommitteeHash = network.Genesis.Committee.Hash()
-				return network.Certify(header, chain.Finalize, 3)
-			},
-		},
+		options: liar.Options{Upstream: honest, Timeout: client.DefaultRequestTimeout, Headers: listHeaders(network)},
 	}
 }
 
@@ -117,7 +136,7 @@ func startBranchWithCurrentTimes(t *testing.T, network *apitest.Network) string 
 		round.Header.TimestampMs = network.Now().Add(-age).UnixMilli()
 		round.Certificate = branch.Certify(&round.Header, chain.Finalize, 3)
 	}
-	return branch.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true}).URL
+	return startNode(t, branch)
 }
 
 // startBranchWithCurrentRounds serves a chain in which the genesis committee never retired.
@@ -125,7 +144,7 @@ func startBranchWithCurrentRounds(t *testing.T, network *apitest.Network) string
 	branch := newNetwork()
 	branch.AddRound(chaintest.Options{Round: network.Tip.Header.Round - 10})
 	branch.AddRounds(10)
-	return branch.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true}).URL
+	return startNode(t, branch)
 }
 
 func (f *fixture) formatPrice(round uint64) string {
@@ -135,8 +154,10 @@ func (f *fixture) formatPrice(round uint64) string {
 func (f *fixture) formatAverage(code string, fromMs, toMs int64) string {
 	averager := chain.NewAverager(f.network.Genesis, "BTC-USD", fromMs, toMs)
 	for number := uint64(firstCurrentRound); !averager.IsComplete(); number++ {
-		if round := f.network.Rounds[number]; round != nil {
+		if round := f.network.Rounds[number]; round != nil && round.IsCertified() {
 			averager.AddRound(&round.Header, round.Results[0].Price, true)
+		} else if round != nil {
+			averager.AddUncertifiedRound(&round.Header)
 		}
 	}
 	average := averager.ComputeAverage()
@@ -155,7 +176,6 @@ func (f *fixture) listSDKExpectations() []expectation {
 	past := latest - 40
 	pastMs := f.network.Rounds[past].Header.TimestampMs
 	rate, _ := f.network.Tip.Committee.ComputeRate(f.network.Rounds[latest].Results, "BTC-T2")
-	expect := func(read testcase.Read, outcomes ...string) expectation { return expectation{read, outcomes} }
 
 	return []expectation{
 		expect(testcase.Read{Method: "getLatestRound", Pair: pair}, f.formatPrice(latest)),

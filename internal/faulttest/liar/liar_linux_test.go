@@ -35,8 +35,7 @@ var (
 )
 
 func TestGoSDKBesideALyingEndpoint(t *testing.T) {
-	f := newFixture(t)
-	f.runCases(t, buildGoRunner(t), cmp.Or(*concurrency, 8), f.listSDKExpectations())
+	runScenarios(t, buildGoRunner(t), cmp.Or(*concurrency, 8))
 }
 
 func TestGatewayBesideALyingUpstream(t *testing.T) {
@@ -51,8 +50,7 @@ func TestTypeScriptSDKBesideALyingEndpoint(t *testing.T) {
 	if *tsRunner == "" {
 		t.Skip("-typescript is not set")
 	}
-	f := newFixture(t)
-	f.runCases(t, strings.Fields(*tsRunner), cmp.Or(*concurrency, 2), f.listSDKExpectations())
+	runScenarios(t, strings.Fields(*tsRunner), cmp.Or(*concurrency, 2))
 }
 
 // In front of a real gateway the proxy has no keys, branches or headers, and its lies change over time.
@@ -114,7 +112,7 @@ func (f *fixture) runCase(t *testing.T, command []string, seed uint64, expectati
 	defer server.Close()
 
 	input := f.input
-	input.Endpoints = []string{server.URL, options.Upstream}
+	input.Endpoints = []string{server.URL, f.honestURL}
 	if seed%3 == 0 {
 		input.Checkpoint = f.currentCheckpoint
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,6 +31,7 @@ const replayStepMs = 30_000
 
 var (
 	pathArgumentPattern = regexp.MustCompile(`^(/v1/(?:rounds|prices|rates|averages|committees))/[0-9A-Za-f][^/]*`)
+	historyPathPattern  = regexp.MustCompile(`^/v1/history/(\d+)/(\d+)$`)
 	roundPathPattern    = regexp.MustCompile(`^/v1/rounds/(\d+)$`)
 
 	refusalCodes = []string{
@@ -62,7 +64,9 @@ var behaviors = []struct {
 	apply func(*lie, *Options)
 }{
 	{"claim fork", func(l *lie, _ *Options) { l.refusalCode = schema.CodeFork }},
-	{"refuse", func(l *lie, _ *Options) { l.refusalCode = drawChoice(l.random, refusalCodes...) }},
+	{"refuse", func(l *lie, options *Options) {
+		l.refusalCode = drawChoice(l.random, slices.Concat(refusalCodes, options.RefusalCodes)...)
+	}},
 	{"replay", func(l *lie, _ *Options) { l.replayDistance = drawChoice[uint64](l.random, 1, 1, 2, 40) }},
 	{"branch", func(l *lie, options *Options) {
 		l.baseURL = drawChoice(l.random, append([]string{options.Upstream}, options.Branches...)...)
@@ -83,6 +87,7 @@ var behaviors = []struct {
 // classifyRoute ignores the format, so that binary and JSON clients meet the same lies.
 func classifyRoute(address *url.URL) string {
 	route := pathArgumentPattern.ReplaceAllString(address.Path, "$1/*")
+	route = historyPathPattern.ReplaceAllString(route, "/v1/history/*")
 	for _, name := range []string{"from_ms", "to_ms", "last_priced", "transcripts"} {
 		if address.Query().Has(name) {
 			route += " " + name
@@ -117,10 +122,10 @@ func drawLie(seed uint64, route string, options *Options) *lie {
 func (l *lie) String() string { return strings.Join(l.descriptions, ", ") }
 
 // rewriteURL returns the URL from which the answer to address is taken.
-func (l *lie) rewriteURL(address url.URL) string {
+func (l *lie) rewriteURL(address url.URL, getLatestRound func() uint64) string {
 	query := address.Query()
 	if l.replayDistance > 0 {
-		address.Path = l.replayRequest(address.Path, query)
+		address.Path = l.replayRequest(address.Path, query, getLatestRound)
 	}
 	if l.hasShortPages && address.Path == "/v1/rounds" {
 		query.Set("limit", "1")
@@ -130,12 +135,12 @@ func (l *lie) rewriteURL(address url.URL) string {
 }
 
 // replayRequest changes query, and returns the path of an earlier answer.
-func (l *lie) replayRequest(path string, query url.Values) string {
+func (l *lie) replayRequest(path string, query url.Values, getLatestRound func() uint64) string {
 	subtract := func(text string, distance uint64) string {
 		value, _ := strconv.ParseUint(text, 10, 64)
 		return strconv.FormatUint(max(value, distance+1)-distance, 10)
 	}
-	for name, step := range map[string]uint64{"from": 1, "round": 1, "from_ms": replayStepMs, "time_ms": replayStepMs} {
+	for name, step := range map[string]uint64{"from": 1, "round": 1, "tree_size": 1, "from_ms": replayStepMs, "time_ms": replayStepMs} {
 		if query.Has(name) {
 			query.Set(name, subtract(query.Get(name), l.replayDistance*step))
 		}
@@ -143,9 +148,15 @@ func (l *lie) replayRequest(path string, query url.Values) string {
 	if match := roundPathPattern.FindStringSubmatch(path); match != nil {
 		return "/v1/rounds/" + subtract(match[1], l.replayDistance)
 	}
+	if match := historyPathPattern.FindStringSubmatch(path); match != nil {
+		return "/v1/history/" + match[1] + "/" + subtract(match[2], l.replayDistance)
+	}
 
-	// In place of the latest value comes the oldest one that the client accepts, or an earlier one.
+	// In place of the latest value comes an earlier one, or the oldest that a client of an earlier release accepts.
 	oldest := subtract(query.Get("min_round"), l.replayDistance/2)
+	if !query.Has("min_round") {
+		oldest = subtract(strconv.FormatUint(getLatestRound(), 10), l.replayDistance)
+	}
 	for _, name := range []string{"min_round", "last_priced", "committee"} {
 		query.Del(name)
 	}

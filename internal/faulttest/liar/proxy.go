@@ -25,7 +25,7 @@ import (
 
 // Options configure a Proxy. Upstream and Timeout are required.
 type Options struct {
-	// Upstream is the base URL of an honest node.
+	// Upstream is the base URL of the node whose answers the proxy changes.
 	Upstream string
 	Seed     uint64
 	// Timeout is the request timeout of the clients, to which the delays are scaled.
@@ -34,6 +34,8 @@ type Options struct {
 	SeedInterval time.Duration
 	// Branches are the base URLs of nodes with other answers: one that lags, or a forged chain.
 	Branches []string
+	// RefusalCodes are claimed in addition to the usual ones.
+	RefusalCodes []string
 	// Headers are public certified headers, by increasing round, for inflated lists and fork claims.
 	// The default is the latest one of Upstream.
 	Headers []chain.CertifiedHeader
@@ -99,7 +101,11 @@ func (p *Proxy) forwardRequest(ctx context.Context, w http.ResponseWriter, r *ht
 	}
 	ctxtime.Sleep(ctx, lie.responseDelay)
 
-	response, err := p.sendRequest(ctx, lie.rewriteURL(*r.URL), r.Header)
+	getLatestRound := func() uint64 {
+		headers := p.getHeaders(ctx)
+		return headers[len(headers)-1].Round
+	}
+	response, err := p.sendRequest(ctx, lie.rewriteURL(*r.URL, getLatestRound), r.Header)
 	if err != nil {
 		return err
 	}

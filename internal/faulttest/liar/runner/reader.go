@@ -23,6 +23,7 @@ var errorCodes = []struct {
 }{
 	{nil, "ok"}, {client.ErrFork, "fork"}, {client.ErrStale, "stale"}, {client.ErrNoPrice, "no_price"}, {client.ErrSkipped, "skipped"},
 	{client.ErrIncomplete, "incomplete"}, {client.ErrBeforeFirstRound, "before_first_round"},
+	{client.ErrTruncated, "truncated"}, {client.ErrUnknown, "unknown"},
 	{client.ErrDelisted, "delisted"}, {client.ErrNotListed, "unknown_pair"},
 }
 

@@ -1,0 +1,213 @@
+package client_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+)
+
+// newRestartedNetwork has rounds 1 to 5 of newNetwork, and rounds 10 to 13 after restart 10.
+func newRestartedNetwork(isBaseCertified bool) *apitest.Network {
+	network := newNetwork(5)
+	if certificate := network.Restart(10); !isBaseCertified {
+		network.Rounds[5].Certificate = certificate
+	}
+	network.AddRounds(4)
+	return network
+}
+
+func TestRoundsBeforeARestartAreUnknown(t *testing.T) {
+	t.Parallel()
+	network, ctx := newRestartedNetwork(false), newContext(t)
+	url := startNode(t, network).URL
+	for _, options := range []client.Options{{}, newOptionsWithCheckpoint(t, network)} {
+		for round, expected := range map[uint64]error{5: &client.UnknownError{Round: 5}, 7: &client.UnknownError{Round: 7, NextRound: 10}} {
+			_, priceErr := newClient(t, network, options, url).GetPriceAt(ctx, "BTC-USD", round)
+			_, roundErr := newClient(t, network, options, url).GetRound(ctx, round)
+			require.Equal(t, []error{expected, expected}, []error{priceErr, roundErr})
+			_, priceErr = newClient(t, network, options, url).GetPriceAtTime(ctx, "BTC-USD", getSampleTime(network, round))
+			_, roundErr = newClient(t, network, options, url).GetRoundAtTime(ctx, getSampleTime(network, round))
+			require.ErrorIs(t, priceErr, client.ErrUnknown)
+			require.ErrorIs(t, roundErr, client.ErrUnknown)
+		}
+		for from, limit := range map[uint64]int{4: 2, 5: 1, 3: 4} {
+			entries, err := newClient(t, network, options, url).GetPriceHistory(ctx, "BTC-USD", from, limit)
+			require.NoError(t, err)
+			require.ErrorIs(t, entries[5-from].Reason, client.ErrUnknown)
+		}
+		snapshots, err := newClient(t, network, options, url).GetRounds(ctx, 5, 1)
+		require.NoError(t, err)
+		require.EqualValues(t, 10, snapshots[0].Header.Round)
+
+		var incomplete *client.GapError
+		_, err = newClient(t, network, options, url).GetAverage(ctx, "BTC-USD", getTime(3000), getTime(12_000))
+		require.ErrorAs(t, err, &incomplete)
+		require.Equal(t, []chain.Gap{{FromMs: getTime(5000).UnixMilli(), ToMs: getTime(10_000).UnixMilli(), Reason: chain.GapUnknown}},
+			incomplete.Average.Gaps)
+
+		subscription := newClient(t, network, options, url).Subscribe(ctx, 4)
+		for _, expectedRound := range []uint64{4, 10} {
+			snapshot, err := subscription.Next(ctx)
+			require.NoError(t, err)
+			require.Equal(t, expectedRound, snapshot.Header.Round)
+		}
+		subscription.Close()
+	}
+}
+
+func TestEndpointCannotHideTheCertificateOfABase(t *testing.T) {
+	t.Parallel()
+	network := newRestartedNetwork(true)
+	hiding, honest := newMemoryHost(newRestartedNetwork(false)), newMemoryHost(network).addLatency(time.Second)
+	openClient := func(t *testing.T) *client.Client {
+		return newMemoryClient(t, network, client.Options{}, hiding, hangRequest, honest)
+	}
+	runEach(t, pastReads, func(t *testing.T, read pastRead) { requireAuthenticPrice(t, network, openClient(t), read, 5) })
+	synctest.Test(t, func(t *testing.T) {
+		snapshots, err := openClient(t).GetRounds(t.Context(), 4, 3)
+		require.NoError(t, err)
+		require.Equal(t, network.Rounds[5], snapshots[1].WireRound())
+		_, err = openClient(t).GetRound(t.Context(), 5)
+		require.NoError(t, err)
+		_, err = openClient(t).GetAverage(t.Context(), "BTC-USD", getTime(3000), getTime(6000))
+		require.NoError(t, err)
+		subscription := openClient(t).Subscribe(t.Context(), 1)
+		defer subscription.Close()
+		requireRoundsFrom(t, network, subscription, 1)
+	})
+}
+
+func TestEndpointCannotMisstateWhichRoundsAreCertified(t *testing.T) {
+	t.Parallel()
+	network := newRestartedNetwork(false)
+	mislabeled, promoted := newRestartedNetwork(false), newRestartedNetwork(false)
+	mislabeled.Rounds[3].Certificate = network.Rounds[5].Certificate
+	promoted.Rounds[5].Certificate = network.Rounds[4].Certificate
+	runEach(t, pastReads, func(t *testing.T, read pastRead) {
+		options := newOptionsWithCheckpoint(t, network)
+		requireAuthenticPrice(t, network, newMemoryClient(t, network, options, newMemoryHost(mislabeled), newMemoryHost(network)), read, 3)
+		_, err := read(t.Context(), newMemoryClient(t, network, options, newMemoryHost(promoted)), network.Rounds[5])
+		require.Error(t, err)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		_, err := newMemoryClient(t, network, client.Options{}, newHostUpToRound(network, 5)).GetLatestRound(t.Context())
+		require.ErrorIs(t, err, chain.ErrUncertified)
+	})
+}
+
+func TestTruncationStopsHistoryUntilItIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	network, expected := newRestartedNetwork(true), &client.TruncatedError{BaseRound: 5, Restart: 10, LostRound: 8}
+	// The latest round is the first after the restart, at the checkpoint's height, or above that.
+	for _, latestRound := range []uint64{10, 12, 13} {
+		runEach(t, latestReads, func(t *testing.T, read latestRead) {
+			var reports []*client.TruncatedError
+			options, host := newOptionsWithCheckpoint(t, newNetwork(8)), newHostUpToRound(network, latestRound)
+			options.OnTruncation = func(truncation *client.TruncatedError) { reports = append(reports, truncation) }
+			oracle := newMemoryClient(t, network, options, host)
+			if _, err := read(t, oracle); err != nil {
+				require.Equal(t, expected, err)
+				require.Contains(t, t.Name(), "subscription")
+			}
+			requireLatestRound(t, oracle, latestRound)
+			require.Equal(t, []*client.TruncatedError{expected}, reports)
+			require.NoError(t, oracle.Close())
+
+			restarted := newMemoryClient(t, network, options, host)
+			_, err := restarted.GetRound(t.Context(), 3)
+			require.Equal(t, expected, err)
+			require.ErrorContains(t, restarted.AcknowledgeTruncation(9), "expected 10")
+			require.NoError(t, restarted.AcknowledgeTruncation(10))
+			require.NoError(t, restarted.Close())
+			_, err = newMemoryClient(t, network, options, host).GetRound(t.Context(), 8)
+			require.ErrorIs(t, err, client.ErrUnknown)
+		})
+	}
+}
+
+func TestSubscriptionResumesAfterAnAcknowledgedTruncation(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		before, network := newNetwork(8), newRestartedNetwork(true)
+		host := newMemoryHost(network).overrideUntil(time.Now().Add(time.Second), newMemoryHost(before))
+		oracle := newMemoryClient(t, network, client.Options{OnTruncation: func(*client.TruncatedError) {}}, host)
+		subscription := oracle.Subscribe(t.Context(), 1)
+		defer subscription.Close()
+		requireRoundsFrom(t, before, subscription, 1)
+		for range 2 {
+			_, err := subscription.Next(newContext(t))
+			require.Equal(t, &client.TruncatedError{BaseRound: 5, Restart: 10, LostRound: 8}, err)
+		}
+		require.NoError(t, oracle.AcknowledgeTruncation(10))
+		requireRoundsFrom(t, network, subscription, 10)
+		_, err := oracle.GetPriceAt(t.Context(), "BTC-USD", 7)
+		require.ErrorIs(t, err, client.ErrUnknown, "the cached round is an orphan")
+	})
+}
+
+func TestOrphansOfALaggingEndpointRaiseNoAlarm(t *testing.T) {
+	t.Parallel()
+	network := newRestartedNetwork(true)
+	synctest.Test(t, func(t *testing.T) {
+		oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), newMemoryHost(newNetwork(8)), newMemoryHost(network))
+		_, err := oracle.GetPriceAt(t.Context(), "BTC-USD", 7)
+		require.ErrorIs(t, err, client.ErrUnknown)
+		requireLatestRound(t, oracle, 13)
+		require.Nil(t, oracle.GetTruncation())
+	})
+}
+
+func TestLaterRestartHidesNoFork(t *testing.T) {
+	t.Parallel()
+	branch := newBranch(4, 5, 6, 7, 8, 9)
+	branch.Restart(12)
+	branch.AddRounds(3)
+	runEach(t, latestReads, func(t *testing.T, read latestRead) {
+		_, err := read(t, newMemoryClient(t, branch, newOptionsWithCheckpoint(t, newNetwork(8)), newMemoryHost(branch)))
+		requireFork(t, branch, err)
+	})
+}
+
+func TestOrphanIsExportedAndAudited(t *testing.T) {
+	t.Parallel()
+	before, network, ctx := newNetwork(8), newRestartedNetwork(true), newContext(t)
+	node := startNode(t, network)
+	for round := uint64(6); round <= 8; round++ {
+		require.NoError(t, node.Store.PutOrphan(before.Rounds[round], before.Transcripts[round]))
+	}
+	oracle, options := newClient(t, network, client.Options{}, node.URL), client.Options{Genesis: network.Genesis, Now: network.Now}
+	for _, round := range []uint64{6, 8} {
+		bundle, err := oracle.ExportOrphan(ctx, round)
+		require.NoError(t, err)
+		audit, err := client.AuditBundle(options, bundle)
+		require.NoError(t, err)
+		require.Equal(t, []any{before.Rounds[round], true}, []any{audit.WireRound(), audit.IsOrphan})
+		bundle.IsOrphan = false
+		_, err = client.AuditBundle(options, bundle)
+		require.ErrorIs(t, err, client.ErrUnverifiable)
+	}
+	_, err := oracle.ExportOrphan(ctx, 9)
+	require.ErrorIs(t, err, client.ErrPruned)
+	_, err = oracle.ExportOrphan(ctx, 3)
+	require.ErrorContains(t, err, "no restart has dropped round 3")
+}
+
+func TestReadOfHistoryDiscoversATruncation(t *testing.T) {
+	t.Parallel()
+	network := newRestartedNetwork(true)
+	for _, latestRound := range []uint64{10, 13} {
+		runEach(t, pastReads, func(t *testing.T, read pastRead) {
+			options, host := newOptionsWithCheckpoint(t, newNetwork(8)), newHostUpToRound(network, latestRound)
+			options.OnTruncation = func(*client.TruncatedError) {}
+			oracle := newMemoryClient(t, network, options, host.overridePath("/v1/stream", newHostUpToRound(network, 3)))
+			_, err := read(t.Context(), oracle, network.Rounds[3])
+			require.ErrorIs(t, err, client.ErrTruncated)
+		})
+	}
+}
