@@ -130,7 +130,18 @@ func (s *lastPriceSearch) findEarlierRound(ctx context.Context, result pairResul
 	if result.isListed && result.header.FormatVersion == chain.Format1 {
 		return s.scanFormat1Rounds(ctx, result.header)
 	}
+	if !result.isListed {
+		lastRounds, err := s.client.listLastListedRounds(ctx, result.committee)
+		// The round is 0 for a pair that the next committee lists again.
+		if round, wasListed := lastRounds[s.pair]; round > 0 || !wasListed {
+			return round, err
+		}
+	}
+	return s.findEarlierListing(ctx, checkpoint, result)
+}
 
+// findEarlierListing returns the last round of the listing before that of result, or 0.
+func (s *lastPriceSearch) findEarlierListing(ctx context.Context, checkpoint *Checkpoint, result pairResult) (uint64, error) {
 	isSameListing := result.isListed
 	for _, term := range slices.Backward(checkpoint.Terms[:checkpoint.FindTermIndex(result.header.Round)]) {
 		committee, err := s.client.GetCommittee(ctx, term.CommitteeHash)
