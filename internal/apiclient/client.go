@@ -84,9 +84,13 @@ func RedactURL(rawURL string) string {
 	if before, after, hasScheme := strings.Cut(rest, "://"); hasScheme {
 		scheme, rest = before+"://", after
 	}
-	host := rest[strings.LastIndex(rest, "@")+1:]
+	hostIndex := strings.LastIndex(rest, "@") + 1
+	host := rest[hostIndex:]
 	if parsed, err := url.Parse(scheme + rest); err == nil && parsed.Host != "" {
 		host = parsed.Host + strings.TrimSuffix(parsed.RequestURI(), "/")
+	} else if strings.ContainsAny(rest[:hostIndex], "/?#") {
+		// The @ may end a password or lie in the path, so no part is known to be the host.
+		host = "/" + rest
 	}
 	if index := strings.IndexAny(host, "/?#"); index >= 0 {
 		host = fmt.Sprintf("%s/redacted-%.3x", host[:index], sha256.Sum256([]byte(host[index:])))

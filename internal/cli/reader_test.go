@@ -380,3 +380,31 @@ func TestCommandsPrintNoKeyOfAURL(t *testing.T) {
 	require.Contains(t, output.String(), f.node.URL+"/redacted-")
 	require.NotContains(t, output.String(), "secret")
 }
+
+func TestPastAndLastPricesNeedNoCommitteeOrWholeRound(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	for index := range 5 {
+		f.network.HandOver(index, chaintest.NewPairs(2))
+	}
+	f.network.AddRounds(1)
+	paths := make(chan string, 100)
+	f.node = f.network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			paths <- r.URL.String()
+			next.ServeHTTP(w, r)
+		})
+	}})
+	f.requireOutput("checkpoint", nil)
+	for commandLine, expectedCount := range map[string]int{
+		"price BTC-USD --round 7": 1, fmt.Sprint("price BTC-USD --at ", f.network.Genesis.SampleTimeMs(9)+1): 1, "price T2-USD --last-priced": 2,
+	} {
+		for len(paths) > 0 {
+			<-paths
+		}
+		f.requireOutput(commandLine, nil)
+		require.Len(t, paths, expectedCount, commandLine)
+		for range expectedCount {
+			require.Contains(t, <-paths, "pairs=", commandLine)
+		}
+	}
+}
