@@ -32,7 +32,7 @@ func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) 
 	if !trust.IsInFuture(c.genesis, result.header.Round, c.now().UnixMilli()) {
 		priced, err := c.findLastPrice(ctx, pair, result)
 		if err := cmp.Or(c.trust.GetFork(), err); err != nil {
-			return nil, unwrapUnknown(err)
+			return nil, err
 		}
 		result = *cmp.Or(priced, &result)
 	}
@@ -61,11 +61,7 @@ func (c *Client) readLatestResult(ctx context.Context, pair string) (pairResult,
 	if err != nil {
 		return pairResult{}, err
 	}
-	result := pairResult{header: &latest.Header, committee: latest.Committee, isCertified: true}
-	if index := latest.Committee.FindPair(pair); index >= 0 {
-		result.result, result.isListed = latest.round.Results[index], true
-	}
-	return result, nil
+	return latest.getPairResult(pair), nil
 }
 
 func (c *Client) fetchLatestResult(ctx context.Context, e *apiclient.Client, pair string) (pairResult, error) {
@@ -103,6 +99,9 @@ func (c *Client) findLastPrice(ctx context.Context, pair string, result pairResu
 		if result.header.Round != round {
 			return nil, newGapError(round, result.header)
 		}
+		if !result.isCertified {
+			return nil, &UnknownError{Round: round}
+		}
 	}
 	return &result, nil
 }
@@ -131,7 +130,18 @@ func (s *lastPriceSearch) findEarlierRound(ctx context.Context, result pairResul
 	if result.isListed && result.header.FormatVersion == chain.Format1 {
 		return s.scanFormat1Rounds(ctx, result.header)
 	}
+	if !result.isListed {
+		lastRounds, err := s.client.listLastListedRounds(ctx, result.committee)
+		// The round is 0 for a pair that the next committee lists again.
+		if round, wasListed := lastRounds[s.pair]; round > 0 || !wasListed {
+			return round, err
+		}
+	}
+	return s.findEarlierListing(ctx, checkpoint, result)
+}
 
+// findEarlierListing returns the last round of the listing before that of result, or 0.
+func (s *lastPriceSearch) findEarlierListing(ctx context.Context, checkpoint *Checkpoint, result pairResult) (uint64, error) {
 	isSameListing := result.isListed
 	for _, term := range slices.Backward(checkpoint.Terms[:checkpoint.FindTermIndex(result.header.Round)]) {
 		committee, err := s.client.GetCommittee(ctx, term.CommitteeHash)

@@ -23,23 +23,47 @@ type refreshState struct {
 	done <-chan struct{}
 }
 
+// checkHistoryAccess returns why the checkpoint can prove no past round, or nil.
+func (c *Client) checkHistoryAccess(ctx context.Context) error {
+	c.confirmStaleRoot(ctx)
+	return cmp.Or(c.trust.CheckRoot(), c.checkTruncation())
+}
+
 // readHistory is tryEndpoints for past rounds up to lastRound.
 func readHistory[T any](
 	ctx context.Context, c *Client, kind failover.ReadKind, lastRound uint64, attempt failover.AttemptFunc[T],
 ) (zero T, _ error) {
-	if err := cmp.Or(c.trust.CheckRoot(), c.checkTruncation()); err != nil {
+	if err := c.checkHistoryAccess(ctx); err != nil {
 		return zero, err
 	}
+	return fetchHistory(ctx, c, kind, lastRound, attempt)
+}
+
+// fetchHistory is readHistory for a caller that has passed checkHistoryAccess.
+func fetchHistory[T any](
+	ctx context.Context, c *Client, kind failover.ReadKind, lastRound uint64, attempt failover.AttemptFunc[T],
+) (zero T, _ error) {
 	c.prepareRoot(ctx, lastRound)
 	value, err := tryEndpoints(ctx, c, kind, attempt)
-	if errors.Is(err, trust.ErrRetired) && c.trust.IsStale(c.trust.GetCheckpoint()) {
-		_, _ = c.readLatestRound(ctx) // Only a later committee can prove the answer.
+	if c.advanceRootAfter(ctx, err) {
 		value, err = tryEndpoints(ctx, c, kind, attempt)
 	}
 	if err := cmp.Or(c.checkTruncation(), err); err != nil {
 		return zero, err
 	}
 	return value, nil
+}
+
+// advanceRootAfter reads the latest round if err shows that the checkpoint could not prove an answer. That finds a handover,
+// a truncation or a fork behind the failure. It reports whether the checkpoint has advanced.
+func (c *Client) advanceRootAfter(ctx context.Context, err error) (hasAdvanced bool) {
+	root := c.trust.GetCheckpoint()
+	needsLaterCommittee := errors.Is(err, trust.ErrRetired) && c.trust.IsStale(root)
+	if !needsLaterCommittee && !errors.Is(err, errNoProof) {
+		return false
+	}
+	_, _ = c.readLatestRound(ctx) // The caller has the error of its own read.
+	return c.getNewestRound() > root.Header.Round
 }
 
 // prepareRoot advances a stale checkpoint that cannot prove the rounds up to lastRound. Each read would otherwise need a cross-check.

@@ -144,6 +144,7 @@ func (s *Subscription) followEndpoints() error {
 	s.returnDelay = minReturnDelay
 	for retryDelay := failover.MinRetryDelay; ; {
 		if s.from != 0 {
+			s.client.confirmStaleRoot(s.ctx)
 			s.client.prepareRoot(s.ctx, chain.MaxRound)
 		}
 		if err := cmp.Or(s.client.trust.GetFork(), s.verifier.CheckRoot(), s.ctx.Err()); err != nil {
@@ -209,9 +210,7 @@ func (s *Subscription) recordStreamEnd(e *apiclient.Client, err error, duration 
 		s.returnDelay = min(2*s.returnDelay, maxReturnDelay)
 		return
 	}
-	if errors.Is(err, trust.ErrRetired) && c.trust.IsStale(c.trust.GetCheckpoint()) {
-		_, _ = c.readLatestRound(s.ctx) // Only a later committee can prove the stream's rounds.
-	}
+	c.advanceRootAfter(s.ctx, err)
 	if errors.Is(err, errSilent) {
 		s.extraDelay = min(2*s.extraDelay+minOverdueDelay, c.options.RequestTimeout)
 		// Silence before round 1 is overdue is no failure. The endpoints still rotate, because the local clock may be slow.
