@@ -72,13 +72,16 @@ contract PriceVerifier is IPriceVerifier, LightClient {
         Committees.verifyPair(getTable(), pair, pairId, path);
     }
 
-    /// @notice Returns the stored result of a pair, whatever its age and bounds, for monitoring. Use getPrice to value anything.
-    /// @return price A missing estimate or bound is 0. The time is 0 if the pair was never submitted.
-    /// @return distanceBps The greater distance of a bound from the estimate. A missing one, like an unknown age, is 2^256 - 1.
-    function getUncheckedPrice(uint256 pairId) external view returns (Price memory price, uint256 distanceBps) {
+    /// @notice Returns stored results, whatever their age and bounds, for monitoring. Use getPrice to value anything.
+    /// @return prices A missing estimate or bound is 0. The time is 0 if the pair was never submitted.
+    /// @return distancesBps The greater distance of a bound from the estimate. A missing one, like an unknown age, is 2^256 - 1.
+    function getUncheckedPrices(uint16[] calldata pairIds) external view returns (Price[] memory prices, uint256[] memory distancesBps) {
         checkActive();
-        uint256 stored = loadGroup(pairId / Results.GROUP_SIZE);
-        return Results.decodePrice(stored, pairId, stored & TIME_MASK);
+        (prices, distancesBps) = (new Price[](pairIds.length), new uint256[](pairIds.length));
+        for (uint256 index = 0; index < pairIds.length; ++index) {
+            uint256 stored = loadGroup(pairIds[index] / Results.GROUP_SIZE);
+            (prices[index], distancesBps[index]) = Results.decodePrice(stored, pairIds[index], stored & TIME_MASK);
+        }
     }
 
     /// @inheritdoc IPriceVerifier

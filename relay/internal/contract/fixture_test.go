@@ -165,7 +165,7 @@ func (f *fixture) readState() *contract.State {
 }
 
 func (f *fixture) readStoredPrice(pairID int) contract.Price {
-	return must(contract.Reader(f.Call).ReadStoredPrice(context.Background(), f.verifier, pairID)).Price
+	return must(contract.Reader(f.Call).ReadStoredPrices(context.Background(), f.verifier, uint16(pairID)))[0].Price
 }
 
 func encodeGetPrice(pairID int, limits contract.Limits) []byte {

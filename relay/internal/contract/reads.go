@@ -50,9 +50,9 @@ func (s *State) IsTip(header *chain.Header) bool {
 // Price is the verifier's struct of that name.
 type Price struct{ Estimate, LowerBound, UpperBound, Time, EvidenceAge *big.Int }
 
-// StoredPrice is the result of getUncheckedPrice.
+// StoredPrice is one result of getUncheckedPrices.
 type StoredPrice struct {
-	Price       Price
+	Price
 	DistanceBps *big.Int
 }
 
@@ -120,10 +120,23 @@ func (r Reader) ReadHandoverHash(ctx context.Context, verifier common.Address, c
 	return term.HandoverHash, err
 }
 
-// ReadStoredPrice calls getUncheckedPrice.
-func (r Reader) ReadStoredPrice(ctx context.Context, verifier common.Address, pairID int) (price StoredPrice, err error) {
-	err = r.Read(ctx, Verifier, verifier, &price, "getUncheckedPrice", big.NewInt(int64(pairID)))
-	return price, err
+// ReadStoredPrices calls getUncheckedPrices.
+func (r Reader) ReadStoredPrices(ctx context.Context, verifier common.Address, pairIDs ...uint16) ([]StoredPrice, error) {
+	var outputs struct {
+		Prices       []Price
+		DistancesBps []*big.Int
+	}
+	if err := r.Read(ctx, Verifier, verifier, &outputs, "getUncheckedPrices", pairIDs); err != nil {
+		return nil, err
+	}
+	if len(outputs.Prices) != len(pairIDs) || len(outputs.DistancesBps) != len(pairIDs) {
+		return nil, fmt.Errorf("getUncheckedPrices of %s has returned %d prices, expected %d", verifier, len(outputs.Prices), len(pairIDs))
+	}
+	prices := make([]StoredPrice, len(pairIDs))
+	for index := range prices {
+		prices[index] = StoredPrice{outputs.Prices[index], outputs.DistancesBps[index]}
+	}
+	return prices, nil
 }
 
 // ReadRoundData calls latestRoundData.
