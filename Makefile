@@ -1,4 +1,4 @@
-.PHONY: build test long accuracy liar operations baseline race race-feed lab upgrade lint model mutate typescript generate clean
+.PHONY: build test long accuracy liar operations baseline race race-feed lab upgrade lint model mutate typescript relay contract-tools test-contracts devnet-evm generate clean
 
 build:
 	go build -o bin/ ./cmd/... ./examples/liquidator ./check/cmd/oracle-check
@@ -52,6 +52,7 @@ upgrade-from-%:
 lint:
 	golangci-lint run ./...
 	cd bench/baseline && golangci-lint run ./...
+	cd relay && golangci-lint run ./...
 	shellcheck $(shell git ls-files '*.sh') .ci/run
 
 # Needs spin.
@@ -64,6 +65,25 @@ mutate:
 # Needs Node.js 20 and Chromium.
 typescript:
 	cd sdk/typescript && npm ci && npm run check
+
+# The relayer has its own module, which keeps go-ethereum out of the other programs.
+relay:
+	cd relay && go build -o ../bin/ ./cmd/oracle-relay
+
+# Installs solc, anvil, solhint and Aave into contracts/node_modules. Needs Node.js 20.
+contract-tools: contracts/node_modules/.package-lock.json
+contracts/node_modules/.package-lock.json: contracts/package-lock.json
+	cd contracts && npm ci --ignore-scripts --no-audit --no-fund
+
+# Prints the gas table, and ends with a liquidation in Aave on a devnet.
+test-contracts: contract-tools
+	cd contracts && npm run --silent lint && npm run --silent compile
+	cd relay && go mod tidy -diff && go test -count 1 -run TestGasTable -v ./internal/contract && go test -count 1 -skip TestGasTable ./...
+
+# Runs a devnet with a local EVM node, the contracts and a relayer. DEVNET_FLAGS are those of `oracle-relay devnet`.
+devnet-evm: contract-tools relay
+	go build -o bin/ ./cmd/oracle
+	exec bin/oracle-relay devnet --oracle bin/oracle --anvil contracts/node_modules/@foundry-rs/anvil-*/bin/anvil $(DEVNET_FLAGS)
 
 # Needs protoc and protoc-gen-go.
 generate:

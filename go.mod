@@ -48,4 +48,7 @@ require (
 	go.yaml.in/yaml/v4 v4.0.0 // indirect
 )
 
-ignore ./sdk/typescript/node_modules
+ignore (
+	./contracts/node_modules
+	./sdk/typescript/node_modules
+)

@@ -1,0 +1,23 @@
+// Command oracle-relay deploys, updates and reads the oracle's contracts. It has its own module because it links go-ethereum,
+// which is under the LGPL.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/pico-markets/oracle/relay/internal/cli"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := cli.NewRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "oracle-relay:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/evm"
+	"github.com/pico-markets/oracle/relay/internal/contract"
+)
+
+const (
+	// inclusionTime is how long an update may wait for a block, beyond the age at which a client takes a round as stale.
+	inclusionTime     = 30 * time.Second
+	deploymentTimeout = 10 * time.Minute
+)
+
+// adapterFlags are what the deployer of an adapter chooses.
+type adapterFlags struct {
+	verifier, uptimeFeed                common.Address
+	decimals                            uint8
+	toleranceBps                        uint32
+	maxAge, maxEvidenceAge, gracePeriod time.Duration
+}
+
+func newDefaultAdapterFlags() adapterFlags {
+	return adapterFlags{decimals: 18, toleranceBps: chain.DefaultToleranceBps, maxAge: 15 * time.Minute,
+		maxEvidenceAge: chain.MaxFirmEvidenceAge, gracePeriod: time.Hour}
+}
+
+// newDeployCommand returns a command that prints the address that deploy returns.
+func newDeployCommand(command *cobra.Command, deploy func(context.Context, connections, []string) (common.Address, error)) *cobra.Command {
+	var flags connectionFlags
+	flags.register(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		c, err := flags.load()
+		if err != nil {
+			return err
+		}
+		address, err := deploy(command.Context(), c, args)
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), address)
+		}
+		return err
+	}
+	return command
+}
+
+func newDeployVerifierCommand() *cobra.Command {
+	var maxUpdateAge time.Duration
+	command := newDeployCommand(
+		&cobra.Command{Use: "deploy-verifier", Short: "Deploy a verifier that trusts the latest verified round", Args: cobra.NoArgs},
+		func(ctx context.Context, c connections, _ []string) (common.Address, error) {
+			return deployVerifier(ctx, c, maxUpdateAge)
+		})
+	command.Flags().DurationVar(&maxUpdateAge, "max-update-age", 0,
+		"greatest age of a round that the verifier stores (default: two periods, the tolerated clock skew and 30s)")
+	return command
+}
+
+func newDeployAdapterCommand() *cobra.Command {
+	f := newDefaultAdapterFlags()
+	command := newDeployCommand(
+		&cobra.Command{Use: "deploy-adapter PAIR", Short: "Deploy an AggregatorV3Interface for one pair", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, c connections, args []string) (common.Address, error) {
+			return f.deployAdapter(ctx, c, args[0])
+		})
+	flags := command.Flags()
+	flags.Var((*addressFlag)(&f.verifier), "verifier", "the PriceVerifier")
+	flags.Uint8Var(&f.decimals, "decimals", f.decimals, "decimals of the answer, up to 36")
+	flags.Uint32Var(&f.toleranceBps, "tolerance-bps", f.toleranceBps, "revert if a bound is further from the estimate")
+	flags.DurationVar(&f.maxAge, "max-age", f.maxAge, "revert if the round is older; it must exceed the relayer's heartbeat")
+	flags.DurationVar(&f.maxEvidenceAge, "max-evidence-age", f.maxEvidenceAge, "revert if the evidence for the bounds was older")
+	flags.Var((*addressFlag)(&f.uptimeFeed), "sequencer-feed", "on a rollup, the sequencer's uptime feed")
+	flags.DurationVar(&f.gracePeriod, "grace-period", f.gracePeriod, "revert for this long after an outage of the sequencer")
+	markRequired(command, "verifier")
+	return command
+}
+
+// deployVerifier takes a maxUpdateAge of 0 as the default.
+func deployVerifier(ctx context.Context, c connections, maxUpdateAge time.Duration) (common.Address, error) {
+	genesis := c.oracle.Genesis
+	maxUpdateAge = cmp.Or(maxUpdateAge, 2*genesis.Period()+time.Duration(genesis.MaxClockSkewMs)*time.Millisecond+inclusionTime)
+	if err := checkDuration("--max-update-age", maxUpdateAge, time.Second); err != nil {
+		return common.Address{}, err
+	}
+	return c.deploy(ctx, func(ctx context.Context, oracle *client.Client) ([]byte, error) {
+		latest, err := oracle.GetLatestRound(ctx)
+		if err != nil {
+			return nil, err
+		}
+		next, err := oracle.GetCommittee(ctx, latest.Header.NextCommitteeHash)
+		if err != nil {
+			return nil, err
+		}
+		return contract.EncodeVerifierDeployment(genesis, &latest.Header, next, maxUpdateAge)
+	})
+}
+
+func (f *adapterFlags) deployAdapter(ctx context.Context, c connections, pair string) (common.Address, error) {
+	if err := errors.Join(checkDuration("--max-age", f.maxAge, time.Second), checkDuration("--max-evidence-age", f.maxEvidenceAge, 0),
+		checkDuration("--grace-period", f.gracePeriod, 0)); err != nil {
+		return common.Address{}, err
+	}
+	return c.deploy(ctx, func(ctx context.Context, oracle *client.Client) ([]byte, error) {
+		state, err := c.nodes[0].NewReader(nil).ReadState(ctx, f.verifier)
+		if err != nil {
+			return nil, err
+		}
+		committee, err := oracle.GetCommittee(ctx, state.CommitteeHash)
+		if err != nil {
+			return nil, fmt.Errorf("the verifier's committee: %w", err)
+		}
+		proof, err := evm.NewPairProof(committee, pair)
+		limits := contract.Limits{ToleranceBps: f.toleranceBps, MaxAge: uint32(f.maxAge / time.Second),
+			MaxEvidenceAge: uint32(f.maxEvidenceAge / time.Second)}
+		sequencer := contract.Sequencer{UptimeFeed: f.uptimeFeed, GracePeriod: uint32(f.gracePeriod / time.Second)}
+		return contract.EncodeAdapterDeployment(f.verifier, proof, f.decimals, limits, sequencer), err
+	})
+}
+
+// deploy creates the contract whose code encode returns, and waits for its block.
+func (c connections) deploy(ctx context.Context, encode func(context.Context, *client.Client) ([]byte, error)) (common.Address, error) {
+	ctx, cancel := context.WithTimeout(ctx, deploymentTimeout)
+	defer cancel()
+	oracle, err := client.New(c.oracle)
+	if err != nil {
+		return common.Address{}, err
+	}
+	code, err := encode(ctx, oracle)
+	if err := errors.Join(err, oracle.Close()); err != nil {
+		return common.Address{}, err
+	}
+	receipt, err := c.nodes[0].Transact(ctx, c.account, nil, code)
+	if err != nil {
+		return common.Address{}, fmt.Errorf("deploy through %s: %w", c.nodes[0].Name, err)
+	}
+	return receipt.ContractAddress, nil
+}
