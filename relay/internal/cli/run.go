@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/telemetry"
 	"github.com/pico-markets/oracle/relay/internal/relayer"
 )
@@ -109,6 +110,10 @@ func (f *runFlags) runRelayer(ctx context.Context, c connections, log io.Writer)
 	}
 	registry := telemetry.NewRegistry()
 	options.Logger, options.Registry = slog.New(slog.NewTextHandler(log, nil)), registry
+	options.Oracle.OnCheckpointError = func(err error) { options.Logger.Warn("the checkpoint cannot be written", "error", err) }
+	options.Oracle.OnTruncation = func(truncation *client.TruncatedError) {
+		options.Logger.Warn("the oracle has lost history", "error", truncation)
+	}
 	relay, err := relayer.New(options)
 	if err != nil {
 		return err

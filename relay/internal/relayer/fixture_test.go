@@ -102,6 +102,8 @@ func (f *fixture) publishRound(delay time.Duration, price string) *chain.Round {
 func (f *fixture) publishOptions(options chaintest.Options) *chain.Round {
 	round := f.network.AddRound(options)
 	f.oracle.Sync(f.t)
+	// The EVM node's clock dates its pending block.
+	f.callAnvil("evm_setTime", f.network.Now().Unix())
 	return round
 }
 
