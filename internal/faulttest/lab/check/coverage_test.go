@@ -29,6 +29,7 @@ func TestInsolventAccountIsMissedInEachRoundWithoutAUsableResult(t *testing.T) {
 		require.Greater(t, report.Rounds[5].Liquidations, 200, name)
 		require.InEpsilon(t, 2*report.Rounds[5].Liquidations, report.MissedLiquidations, 0.05, name)
 		require.Equal(t, report.Rounds[3].MissedLiquidations, report.Faults[0].MissedLiquidations, name)
+		require.InEpsilon(t, 0.95*float64(report.MissedLiquidations), report.MissedAt200Bps, 0.05, name)
 		require.Zero(t, report.WrongfulLiquidations, name)
 	}
 }
@@ -41,6 +42,7 @@ func TestCoverageOfAFaultCountsEveryScheduledRoundOfItsWindow(t *testing.T) {
 	report := f.check(t)
 	require.Equal(t, Coverage{ScheduledRounds: 4, FirmFraction: 0.25, BoundedFraction: 0.5}, report.Faults[0].Coverage)
 	require.Equal(t, Coverage{ScheduledRounds: 12, FirmFraction: 9.0 / 12, BoundedFraction: 10.0 / 12}, report.Coverage)
+	require.Equal(t, []float64{2.0 / 11, 1.0 / 11}, []float64{report.NoPriceFraction, report.NoPriceAt100BpsFraction})
 }
 
 func TestBoundsThatMissTheMarketAreCounted(t *testing.T) {

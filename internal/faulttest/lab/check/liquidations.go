@@ -69,6 +69,9 @@ func (c *checker) auditBook(book *engine.Book, r *round, liquidated []int) {
 	row := &c.report.Rounds[r.number-1]
 	row.Liquidations = len(liquidated)
 	row.WrongfulLiquidations, row.MissedLiquidations = book.Audit(liquidated, toleranceBps, truePrices...)
+	// The bounds of both the collateral and the debt may be those of a thin pair.
+	_, missedCount := book.Audit(nil, 2*thinPairToleranceBps, truePrices...)
+	c.report.MissedAt200Bps += missedCount
 	wrongfulCount := row.WrongfulLiquidations
 	if offsetBps := c.getVenueOffsetBps(r); offsetBps > 0 {
 		wrongfulCount, _ = book.Audit(liquidated, toleranceBps+offsetBps, truePrices...)

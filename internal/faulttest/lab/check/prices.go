@@ -12,6 +12,8 @@ import (
 const (
 	// toleranceBps is the error above which a price, a bound or a liquidation is wrong.
 	toleranceBps = 50
+	// thinPairToleranceBps covers half of the widest spread of a healthy simulated book.
+	thinPairToleranceBps = 100
 	// quoteLead bounds how long before sampling a member last polls its vendors.
 	quoteLead = 500 * time.Millisecond
 	// A pair that usually changes every second must have no price after frozenFraction of a period.
@@ -22,7 +24,7 @@ const (
 func (c *checker) measurePrices() {
 	pairs := c.market.Pairs()
 	var errorsBps, missesBps []float64
-	var resultCount, avoidableCount int
+	var resultCount, avoidableCount, impreciseCount int
 	for _, r := range c.listPlannedRounds() {
 		if r.audit == nil {
 			continue
@@ -34,6 +36,9 @@ func (c *checker) measurePrices() {
 		for pair, price := range r.audit.Prices {
 			if price == chain.NoPrice {
 				row.NoPriceCount++
+				if r.results[pair].PriceWithin(thinPairToleranceBps, chain.MaxFirmEvidenceAge) == chain.NoPrice {
+					impreciseCount++
+				}
 				continue
 			}
 			errorBps := math.Inf(1)
@@ -52,6 +57,7 @@ func (c *checker) measurePrices() {
 	}
 	if resultCount > 0 {
 		c.report.NoPriceFraction = float64(resultCount-len(errorsBps)) / float64(resultCount)
+		c.report.NoPriceAt100BpsFraction = float64(impreciseCount) / float64(resultCount)
 		c.report.AvoidableNoPriceFraction = float64(avoidableCount) / float64(resultCount)
 	}
 	c.report.PriceErrorBps, c.report.BoundsMissBps = summarize(errorsBps), summarize(missesBps)

@@ -58,6 +58,7 @@ type Report struct {
 	Restarts                 int          `json:"restarts"`
 	Format1Rounds            int          `json:"format_1_rounds"`
 	NoPriceFraction          float64      `json:"no_price_fraction"`
+	NoPriceAt100BpsFraction  float64      `json:"no_price_at_100_bps_fraction"`
 	AvoidableNoPriceFraction float64      `json:"avoidable_no_price_fraction"`
 	FrozenPricesPublished    int          `json:"frozen_prices_published"`
 	PriceAgeMs               Distribution `json:"price_age_ms"`
@@ -66,6 +67,7 @@ type Report struct {
 	PriceErrorBps            Distribution `json:"price_error_bps"`
 	SamplingSpreadMs         Distribution `json:"sampling_spread_ms"`
 	WrongfulAtEveryVenue     int          `json:"wrongful_at_every_venue"`
+	MissedAt200Bps           int          `json:"missed_at_200_bps"`
 	RecoveryMs               float64      `json:"recovery_ms"`
 	Reads                    int          `json:"reads"`
 	ReadErrors               int          `json:"read_errors"`
@@ -221,8 +223,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 		printRow("market move", "p50 %.0f ms before the sample, p99 %.0f ms; p50 %.0f ms until a verified round, p99 %.0f ms",
 			r.QuoteLeadMs.P50, r.QuoteLeadMs.P99, r.MoveToRoundMs.P50, r.MoveToRoundMs.P99)
 	}
-	printRow("prices", "error p99 %.1f bps, max %.1f bps; no_price %.2f%%, avoidable %.2f%%", r.PriceErrorBps.P99, r.PriceErrorBps.Max,
-		100*r.NoPriceFraction, 100*r.AvoidableNoPriceFraction)
+	printRow("prices", "error p99 %.1f bps, max %.1f bps; no_price %.2f%%, avoidable %.2f%%, at 100 bps %.2f%%", r.PriceErrorBps.P99,
+		r.PriceErrorBps.Max, 100*r.NoPriceFraction, 100*r.AvoidableNoPriceFraction, 100*r.NoPriceAt100BpsFraction)
 	printRow("results", "%s", r.describe())
 	for index, fault := range r.Faults[:min(len(r.Faults), summaryLineLimit)] {
 		printRow(fmt.Sprintf("  fault[%d]", index), "%s: %s", fault.Kind, fault.describe())
@@ -235,8 +237,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 		r.CPUMsPerRound.P50, r.CPUWaitMsPerRound.P50, r.SentBytesPerRound.P50/1000, r.PeakRSSMB.Max)
 	printRow("clients", "%d reads, %d errors, p99 %.1f ms", r.Reads, r.ReadErrors, r.ReadLatencyMs.P99)
 	if r.RemarginMs.Count > 0 {
-		printRow("liquidations", "%d, of which %d wrongful; %d missed; %d rounds re-margined in at most %.0f ms", r.Liquidations,
-			r.WrongfulLiquidations, r.MissedLiquidations, r.RemarginMs.Count, r.RemarginMs.Max)
+		printRow("liquidations", "%d, of which %d wrongful; %d missed, %d at 200 bps; %d rounds re-margined in at most %.0f ms", r.Liquidations,
+			r.WrongfulLiquidations, r.MissedLiquidations, r.MissedAt200Bps, r.RemarginMs.Count, r.RemarginMs.Max)
 	}
 	var firings, violations []string
 	for _, behavior := range slices.Sorted(maps.Keys(r.BehaviorFirings)) {
