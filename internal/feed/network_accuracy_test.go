@@ -60,6 +60,15 @@ type networkScore struct {
 	// widthsBps has the bounded results.
 	widthsBps  []float64
 	maxMissBps float64
+	// wrongfulCount and missedCount are liquidations of an accountLadder.
+	wrongfulCount, missedCount int
+}
+
+func (s *networkScore) addLiquidations(ladder *accountLadder, result chain.Result, truth truthRange) {
+	ladder.openingPrice = cmp.Or(ladder.openingPrice, truth.low)
+	wrongfulCount, missedCount := ladder.liquidateAccounts(result, truth)
+	s.wrongfulCount += wrongfulCount
+	s.missedCount += missedCount
 }
 
 func (s *networkScore) addCertifiedResult(result chain.Result, truth truthRange) {
@@ -80,9 +89,11 @@ func (s *networkScore) countWrongPrices() int {
 
 func (s *networkScore) String() string {
 	widths := accuracy{errorsBps: s.widthsBps}
-	return fmt.Sprintf("results=%d firm=%.2f%% bounded=%.2f%% wrong=%d error_bps=%.1f/%.0f miss_bps=%.0f width_bps=%.0f/%.0f",
+	return fmt.Sprintf("results=%d firm=%.2f%% bounded=%.2f%% wrong=%d error_bps=%.1f/%.0f miss_bps=%.0f width_bps=%.0f/%.0f "+
+		"wrongful=%d missed=%d",
 		len(s.errorsBps)+s.unpricedCount, 100*s.getPricedShare(), 100*s.getBoundedShare(), s.countWrongPrices(),
-		s.getErrorBps(0.99), s.getErrorBps(1), s.maxMissBps, widths.getErrorBps(0.5), widths.getErrorBps(0.99))
+		s.getErrorBps(0.99), s.getErrorBps(1), s.maxMissBps, widths.getErrorBps(0.5), widths.getErrorBps(0.99),
+		s.wrongfulCount, s.missedCount)
 }
 
 // attack overwrites the members' reports of one pair. The zero Result is an abstention or an excluded reveal.
@@ -195,12 +206,14 @@ func scoreScenario(t *testing.T, name string, hasSameVendors bool) []networkScor
 			for range warmUpRoundCount {
 				n.sampleRound()
 			}
+			ladders := make([]accountLadder, len(attacks)**networkPairCount)
 			for range *networkRoundCount {
 				reports := n.sampleRound()
 				truths := listTruths(n.market, 400*time.Millisecond)
 				for attackIndex, current := range attacks {
 					for pairIndex, result := range computeAttackedResults(committee, reports, truths, current.apply) {
 						scores[attackIndex].addCertifiedResult(result, truths[pairIndex])
+						scores[attackIndex].addLiquidations(&ladders[attackIndex*len(truths)+pairIndex], result, truths[pairIndex])
 					}
 				}
 			}
@@ -225,14 +238,16 @@ func TestNetworkAccuracy(t *testing.T) {
 				for index := range scores {
 					t.Logf("%s/%s: %s", t.Name(), attacks[index].name, &scores[index])
 					assert.Zero(t, scores[index].countWrongPrices(), attacks[index].name)
-					// Five of ten dispersed venues can all be on one side of the market.
-					if name != "dispersed_crash" || !hasSameVendors {
-						assert.Less(t, scores[index].maxMissBps, float64(maxErrorBps), attacks[index].name)
-					}
+					assert.Less(t, scores[index].maxMissBps, float64(maxErrorBps), attacks[index].name)
+					assert.Zero(t, scores[index].wrongfulCount, attacks[index].name)
 				}
 				assert.GreaterOrEqual(t, scores[0].getBoundedShare(), map[bool]float64{false: 0.995, true: 0.95}[hasSameVendors])
 				if !hasSameVendors {
 					assert.GreaterOrEqual(t, scores[0].getPricedShare(), minFirmShares[name])
+				}
+				if name == "wide_crash" && *networkRoundCount >= 20 {
+					// The target is 3,000 in 4,000 results.
+					assert.LessOrEqual(t, float64(scores[0].missedCount), 0.75*float64(len(scores[0].errorsBps)+scores[0].unpricedCount))
 				}
 				if name == "healthy" {
 					assert.LessOrEqual(t, scores[0].getErrorBps(0.99), 5.0)
