@@ -65,7 +65,28 @@ func (d *Deployment) BuildTimeline(network string, entries []LogEntry) (timeline
 			d.addFault(timeline, fault, begin, end)
 		}
 	}
+	d.addLostLogs(timeline)
 	return timeline, omitted, nil
+}
+
+// addLostLogs excuses a member that is wiped during a Byzantine fault until that fault ends. It votes again only after the
+// others have decided a round without it, which the Byzantine members can prevent.
+func (d *Deployment) addLostLogs(timeline *verify.Timeline) {
+	faults := slices.Clone(timeline.Faults)
+	for _, wipe := range faults {
+		isWipe := slices.ContainsFunc(d.Faults, func(fault Fault) bool { return fault.Name == wipe.Name && fault.Kind == Wipe })
+		index := slices.IndexFunc(faults, func(other verify.Fault) bool {
+			return other.Effect == verify.Byzantine && other.Possible[0] <= wipe.Possible[1] && wipe.Possible[1] < other.Possible[1]
+		})
+		if !isWipe || index < 0 {
+			continue
+		}
+		members := slices.DeleteFunc(slices.Clone(wipe.Nodes), func(name string) bool {
+			return slices.ContainsFunc(d.Hosts, func(host Host) bool { return host.Name == name && host.Role == Gateway })
+		})
+		timeline.Faults = append(timeline.Faults, verify.Fault{Name: wipe.Name + "/lost_log", Effect: verify.Degraded, Nodes: members,
+			Possible: verify.Interval{wipe.Possible[1], faults[index].Possible[1]}, KeepsProcess: true})
+	}
 }
 
 func (e *LogEntry) addObservation(timeline *verify.Timeline) {

@@ -36,6 +36,23 @@ func TestTimelineSpansTheRecordedTimesOfAllHosts(t *testing.T) {
 	require.Equal(t, []string{"partition"}, omitted)
 }
 
+func TestOnlyAMemberWipedDuringAByzantineFaultIsExcusedUntilItsEnd(t *testing.T) {
+	deployment := Deployment{Networks: []string{"3s"}, Hosts: []Host{{Name: "a"}, {Name: "b"}, {Name: "gateway", Role: Gateway}},
+		Faults: []Fault{
+			{Name: "byzantine", Kind: Byzantine, Hosts: []int{0}},
+			{Name: "during", Kind: Wipe, Hosts: []int{1, 2}},
+			{Name: "after", Kind: Wipe, Hosts: []int{1}},
+		}}
+	newEntry := func(name string, beginMs, endMs int64) LogEntry {
+		return LogEntry{Fault: name, Begin: verify.Interval{beginMs, beginMs}, End: verify.Interval{endMs, endMs}}
+	}
+	timeline, _, err := deployment.BuildTimeline("3s",
+		[]LogEntry{newEntry("byzantine", 1000, 9000), newEntry("during", 2000, 3000), newEntry("after", 10_000, 11_000)})
+	require.NoError(t, err)
+	require.Equal(t, []verify.Fault{{Name: "during/lost_log", Effect: verify.Degraded, Nodes: []string{"b"},
+		Possible: verify.Interval{3100, 9100}, KeepsProcess: true}}, timeline.Faults[3:])
+}
+
 func TestInconsistentLogsAreRefused(t *testing.T) {
 	for expected, entry := range map[string]LogEntry{
 		`unscheduled fault "flood"`: {Fault: "flood"},

@@ -44,6 +44,16 @@ func (r Result) WithBounds(bounds Bounds) Result {
 	return r
 }
 
+// IsWithin reports whether r has an estimate that would be firm at toleranceBps.
+func (r Result) IsWithin(toleranceBps int64) bool {
+	return r.Estimate != 0 && r.encodeBounds().isFirm(toleranceBps)
+}
+
+func (b Bounds) isFirm(toleranceBps int64) bool {
+	age, distance := decodeAge(b.Age), max(b.Lower, b.Upper)
+	return age.IsKnown && age.Ms <= MaxFirmAgeMs && distance != missingCode && distancesBps[distance] <= toleranceBps
+}
+
 func (r Result) encodeBounds() Bounds {
 	if r.Estimate == 0 {
 		return Bounds{}
@@ -100,9 +110,8 @@ func ComputeResult(formatVersion int, quotes []Quote, totalWeight, toleranceBps 
 	quotes = slices.DeleteFunc(slices.Clone(quotes), func(quote Quote) bool { return quote.Estimate == 0 })
 	lower, lowerAge := lowerSide.computeBound(quotes, firm.Price, totalWeight)
 	upper, upperAge := upperSide.computeBound(quotes, firm.Price, totalWeight)
-	bounds, distance := Bounds{lower, upper, max(lowerAge, upperAge)}, max(lower, upper)
-	if age := decodeAge(bounds.Age); !age.IsKnown || age.Ms > MaxFirmAgeMs ||
-		distance == missingCode || distancesBps[distance] > toleranceBps {
+	bounds := Bounds{lower, upper, max(lowerAge, upperAge)}
+	if !bounds.isFirm(toleranceBps) {
 		return Result{Estimate: firm.Price, Reason: tooUncertain}.WithBounds(bounds)
 	}
 	firm.Estimate = firm.Price

@@ -16,6 +16,12 @@ const (
 	maxUnpricedRoundFraction, minUnpricedRoundLimit = 0.1, 2
 )
 
+// thinPairToleranceBps covers half of the widest spread of a healthy simulated book.
+const thinPairToleranceBps = 100
+
+// isCovered reports whether a reader with a tolerance of thinPairToleranceBps gets a price.
+func (r pairResult) isCovered() bool { return r.Price != 0 || r.IsWithin(thinPairToleranceBps) }
+
 // listPriceableRounds returns the due rounds in which a healthy quorum had live sources.
 func (v *verifier) listPriceableRounds() []*publishedRound {
 	return slices.DeleteFunc(slices.Clone(v.chain), func(round *publishedRound) bool {
@@ -77,7 +83,7 @@ func (v *verifier) checkColdStart(promise *Promise) {
 func checkUnpricedResults(promise *Promise, rounds []*publishedRound) string {
 	var unpricedTotal, resultTotal int
 	for _, round := range rounds {
-		unpricedCount := len(slices.DeleteFunc(slices.Clone(round.Prices), func(result pairResult) bool { return result.Price != 0 }))
+		unpricedCount := len(slices.DeleteFunc(slices.Clone(round.Prices), pairResult.isCovered))
 		promise.expect(float64(unpricedCount) <= maxUnpricedFraction*float64(len(round.Prices)),
 			"round %d has no price for %d of %d pairs", round.Round, unpricedCount, len(round.Prices))
 		unpricedTotal += unpricedCount
@@ -105,7 +111,7 @@ func countPairCoverage(rounds []*publishedRound) map[string]pairCoverage {
 		for _, result := range round.Prices {
 			coverage := coverages[result.Pair]
 			coverage.roundCount++
-			if result.Price == 0 {
+			if !result.isCovered() {
 				coverage.unpricedCount++
 			}
 			coverages[result.Pair] = coverage

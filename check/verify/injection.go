@@ -62,6 +62,7 @@ func hasDeviatingMember(round *publishedRound, names []string) bool {
 		return true
 	}
 	return round.transcript != nil && round.Prices != nil && slices.ContainsFunc(round.transcript.Reveals, func(reveal proof.Reveal) bool {
-		return isNamed(reveal.MemberIndex) && 1e4*math.Abs(reveal.Prices[0].Float64()/round.Prices[0].Price.Float64()-1) > toleranceBps
+		median := max(round.Prices[0].Price, round.Prices[0].Estimate)
+		return isNamed(reveal.MemberIndex) && median != 0 && 1e4*math.Abs(reveal.Prices[0].Float64()/median.Float64()-1) > toleranceBps
 	})
 }
