@@ -45,7 +45,7 @@ func TestDevnetHandsOverResumesAndStopsItsChildren(t *testing.T) {
 	t.Parallel()
 	user := &shell{t: t, directory: t.TempDir()}
 	process, logFile := user.startScript(getBlock(t, "Practice on a devnet", "sh", 0))
-	waitForOutput(t, logFile, `verified: BTC-USD [\d.]+, \d+/400 pairs firm, \d+ bounded, 4/4 members`)
+	waitForOutput(t, logFile, `verified: BTC-USD [\d.]+, (39\d|400)/400 pairs firm, 400 bounded, 4/4 members`)
 	user.expectFailure("oracle devnet --dir devnet", "another devnet is running")
 	manifest, err := devnet.ReadManifest(filepath.Join(user.directory, "devnet"))
 	require.NoError(t, err)
@@ -62,7 +62,7 @@ func TestDevnetHandsOverResumesAndStopsItsChildren(t *testing.T) {
 
 	user.expectFailure("oracle devnet --dir devnet --pairs 3", "--pairs is 3, but the devnet in --dir was created with 400")
 	process, logFile = user.startScript("exec oracle devnet --dir devnet")
-	waitForOutput(t, logFile, `(?s)verified.*verified.*\d+/400 pairs firm, \d+ bounded, 4/4 members`)
+	waitForOutput(t, logFile, `(?s)verified.*verified.*(39\d|400)/400 pairs firm, 400 bounded, 4/4 members`)
 	resumed, err := devnet.ReadManifest(filepath.Join(user.directory, "devnet"))
 	require.NoError(t, err)
 	require.Equal(t, manifest.GenesisTimeMs, resumed.GenesisTimeMs)
