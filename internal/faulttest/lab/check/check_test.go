@@ -49,6 +49,17 @@ func omitEntry(height uint64, options chaintest.Options, witnessCount int) func(
 	}
 }
 
+// omitEntryBesideAdopters lets an omitted commit reach the first two members. The first adopterCount after the first
+// adopt the announced sets.
+func omitEntryBesideAdopters(adopterCount int) func(*fixture) {
+	return func(f *fixture) {
+		omitEntry(1, chaintest.Options{Absent: newBitmap(5)}, 2)(f)
+		for _, step := range f.findSteps(1, "freeze")[1:][:adopterCount] {
+			step.Detail = "announced"
+		}
+	}
+}
+
 func delayFinalizeVotes(count int) func(*fixture) {
 	return func(f *fixture) {
 		for _, step := range f.publishRest().findSteps(5, history.StepFinalize)[:count] {
@@ -147,6 +158,8 @@ func TestMutatedHistories(t *testing.T) {
 		"omitted reveal":                 {inclusion, "", omitEntry(2, chaintest.Options{Withheld: newBitmap(5)}, 2)},
 		"reveal without a sealed commit": {"", "", omitEntry(2, chaintest.Options{Absent: newBitmap(5)}, 2)},
 		"reveal that reached few":        {"", "", omitEntry(2, chaintest.Options{Withheld: newBitmap(5)}, 1)},
+		"commit that all waiters had":    {inclusion, "", omitEntryBesideAdopters(5)},
+		"commit that a waiter lacked":    {"", "", omitEntryBesideAdopters(4)},
 		"suppressed price":               {inclusion, "", func(f *fixture) { f.publishOneRound(chaintest.Options{Price: abstainOnPair}) }},
 
 		"lost round":                      {durability, "", func(f *fixture) { f.Audits = f.publishRest().Audits[:roundCount-1] }},

@@ -9,6 +9,7 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
+	protocolround "github.com/pico-markets/oracle/internal/protocol/round"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -162,11 +163,9 @@ func sumWeights(committee *scenario.Committee, isIncluded func(node int) bool) (
 	return weight
 }
 
-// checkInclusion requires an honest entry in the block if it reached a third of the weight, all
-// honest, before those members froze their sets. It also requires an estimate for every pair that a
-// quorum of healthy members reported.
+// checkInclusion requires each timely honest entry in the block, and an estimate for every pair that a quorum of healthy members reported.
 func (c *checker) checkInclusion() {
-	rounds, freezes := c.indexByHeight(), map[uint64]map[int]chain.Bitmap{}
+	rounds, freezes := c.indexByHeight(), map[uint64]map[int]*history.Step{}
 	for _, step := range c.Steps {
 		// A restart abandons the earlier attempt at its height.
 		if r := rounds[step.Height]; step.Kind != string(replica.EventFreeze) || r == nil ||
@@ -174,10 +173,10 @@ func (c *checker) checkInclusion() {
 			continue
 		}
 		if freezes[step.Height] == nil {
-			freezes[step.Height] = map[int]chain.Bitmap{}
+			freezes[step.Height] = map[int]*history.Step{}
 		}
 		if _, isRepeat := freezes[step.Height][step.Node]; !isRepeat {
-			freezes[step.Height][step.Node] = step.Received
+			freezes[step.Height][step.Node] = step
 		}
 	}
 	for height, r := range rounds {
@@ -186,8 +185,9 @@ func (c *checker) checkInclusion() {
 	c.checkPairsEstimated()
 }
 
-// checkEntriesIncluded takes, by node, the entries that had arrived at its freeze.
-func (c *checker) checkEntriesIncluded(r *round, height uint64, freezes map[int]chain.Bitmap) {
+// checkEntriesIncluded takes each node's freeze. An entry is timely if it reached a third of the weight, all honest, before their
+// freezes. A member that adopts the announced sets has not waited itself, so it counts only if no member that waited lacks the entry.
+func (c *checker) checkEntriesIncluded(r *round, height uint64, freezes map[int]*history.Step) {
 	isReliable := func(node int) bool { return r.conditions[node]&(byzantine|lostDisk) == 0 }
 	for index, node := range r.committee.Members {
 		isIncluded := r.audit.Header.Counted.Has(index)
@@ -198,11 +198,21 @@ func (c *checker) checkEntriesIncluded(r *round, height uint64, freezes map[int]
 		if !isReliable(node) || !wire.IsSealHeight(height) && !r.audit.Header.Sealed.Has(index) {
 			continue
 		}
-		var weight uint64
-		for witness, received := range freezes {
-			if received.Has(index) && isReliable(witness) {
+		var weight, adoptingWeight uint64
+		var isMissed bool
+		for witness, freeze := range freezes {
+			switch hasAdopted := freeze.Detail == protocolround.FreezeAnnounced; {
+			case !isReliable(witness):
+			case !freeze.Received.Has(index):
+				isMissed = isMissed || !hasAdopted
+			case hasAdopted:
+				adoptingWeight += r.committee.Weights[witness]
+			default:
 				weight += r.committee.Weights[witness]
 			}
+		}
+		if !isMissed {
+			weight += adoptingWeight
 		}
 		if 3*weight >= r.committee.TotalWeight {
 			c.expect(isIncluded, inclusion, r.number, "height %d omits the entry of node %d, which reached honest weight %d of "+
