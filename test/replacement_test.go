@@ -10,6 +10,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
 )
@@ -55,6 +56,29 @@ func (c *cluster) saveCheckpoint(id int) (path string, round uint64) {
 	require.NoError(c.t, err)
 	require.NoError(c.t, reader.Close())
 	return path, latest.Header.Round
+}
+
+func TestChangeWhoseNewMembersStopIsScheduledAgainAfterTheirReturn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 2, func(spec *devnet.Spec) { spec.EpochRounds = 12 })
+	current, newcomers, proposed := []int{0, 1, 2, 3}, []int{4, 5}, []int{2, 3, 4, 5}
+	c.start(0, 1, 2, 3, 4, 5)
+	c.requireProgress(current...)
+	next := c.approveMembers(c.Genesis.Committee, current, proposed)
+	var activationRound uint64
+	require.Eventually(t, func() bool {
+		activationRound = c.getAdminStatus(0).ActivationRound
+		return activationRound != 0
+	}, testTimeout, recordInterval)
+	c.kill(newcomers...)
+
+	header := c.readUntil(0, "the planned activation", func(snapshot *client.Snapshot) bool {
+		return snapshot.Header.Round >= activationRound
+	}).Header
+	require.Equal(t, c.Genesis.Committee.Hash(), header.CommitteeHash)
+	require.Zero(t, header.PendingCommitteeHash)
+	c.start(newcomers...)
+	require.Equal(t, next.Hash(), c.requireProgress(proposed...).Header.CommitteeHash)
 }
 
 func TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped(t *testing.T) {

@@ -14,10 +14,15 @@ import (
 // launchNetwork returns alice, bob, carol and dave, once they publish rounds.
 func launchNetwork(t *testing.T) (*network, []*operator) {
 	n := newNetwork(t)
+	return n, n.launchFourMembers()
+}
+
+// launchFourMembers returns once a round counts all of them.
+func (n *network) launchFourMembers() []*operator {
 	members := []*operator{n.newOperator("alice"), n.newOperator("bob"), n.newOperator("carol"), n.newOperator("dave")}
 	n.launchMembers(members...)
 	members[0].waitForFullRound(n.genesis.Committee.Hash())
-	return n, members
+	return members
 }
 
 func signalNodes(signal syscall.Signal, operators ...*operator) {
@@ -71,6 +76,12 @@ func TestCopyOfARunningValidatorNeverSigns(t *testing.T) {
 	for _, member := range members {
 		member.waitForMetric("oracle_evidence_proofs 0")
 	}
+
+	t.Log("The operator keeps the refused process.")
+	stopNodes(alice, duplicate)
+	duplicate.startNode()
+	duplicate.waitForFullRound(n.genesis.Committee.Hash())
+	duplicate.waitForDoctorSuccess("ok +key")
 }
 
 func TestHangupReloadsTheConfiguration(t *testing.T) {

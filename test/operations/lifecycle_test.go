@@ -20,9 +20,6 @@ import (
 	"github.com/pico-markets/oracle/internal/p2p"
 )
 
-// maxClockSkew is half of the longest wait of a member that has lost its log.
-const maxClockSkew = 2 * time.Second
-
 func (n *network) getNextRound() uint64 { return n.genesis.RoundAt(time.Now().UnixMilli()) + 1 }
 
 func (n *network) launchMembers(members ...*operator) {
@@ -35,7 +32,7 @@ func (n *network) launchMembers(members ...*operator) {
 		genesisTime, startScript = genesisTime.Add(-oldNetworkAge), startScript+" --trust-expired-checkpoint"
 	}
 	networkFile := strings.NewReplacer("2030-01-31T12:00:00Z", genesisTime.Format(time.RFC3339),
-		`"30s"`, `"400ms"`, "= 120", "= 3", "15s", maxClockSkew.String()).Replace(getBlock(t, "Launch", "toml", 0))
+		`"30s"`, `"400ms"`, "= 120", "= 3", "15s", n.maxClockSkew.String()).Replace(getBlock(t, "Launch", "toml", 0))
 	for _, member := range members {
 		member.runScript(strings.Replace(getBlock(t, "Launch", "sh", 0), "oracle", n.initBinary, 1))
 		writeFile(t, filepath.Join(member.directory, "network.toml"), networkFile)

@@ -24,10 +24,18 @@ import (
 	"github.com/pico-markets/oracle/internal/market"
 )
 
-// oldNetworkAge is beyond the expiry of the genesis file.
-const oldNetworkAge = chain.MaxRetirementAge + 6*24*time.Hour
+const (
+	// oldNetworkAge is beyond the expiry of the genesis file.
+	oldNetworkAge    = chain.MaxRetirementAge + 6*24*time.Hour
+	defaultClockSkew = 15 * time.Second
+	// shortClockSkew shortens the wait after a lost log, which lasts up to twice max_clock_skew.
+	shortClockSkew = 2 * time.Second
+)
 
-var isOldByDefault = flag.Bool("old-network", false, "launch every network with an expired genesis file")
+var (
+	isOldByDefault = flag.Bool("old-network", false, "launch every network with an expired genesis file")
+	isSkewDefault  = flag.Bool("default-skew", false, "keep the default max_clock_skew in the tests of lost logs too, which then take minutes")
+)
 
 // network is all that the operators have in common: the market and, later, the genesis.
 type network struct {
@@ -39,11 +47,12 @@ type network struct {
 	// isOld networks need checkpoints. On the others, every node and client starts from genesis.
 	isOld bool
 	// initBinary creates the homes of the genesis members.
-	initBinary string
+	initBinary   string
+	maxClockSkew time.Duration
 }
 
 func newNetwork(t *testing.T) *network {
-	n := &network{t: t, marketConfig: market.DefaultConfig(), isOld: *isOldByDefault, initBinary: "oracle"}
+	n := &network{t: t, marketConfig: market.DefaultConfig(), isOld: *isOldByDefault, initBinary: "oracle", maxClockSkew: defaultClockSkew}
 	n.marketConfig.Pairs = 10
 	simulator, err := market.New(n.marketConfig)
 	require.NoError(t, err)

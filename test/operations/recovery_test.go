@@ -61,14 +61,18 @@ func (n *network) requireHalt(members ...*operator) (latestRound uint64) {
 		return latestRound
 	}
 	latestRound = readLatestRound()
-	time.Sleep(2*maxClockSkew + haltRoundCount*n.genesis.Period())
+	time.Sleep(2*n.maxClockSkew + haltRoundCount*n.genesis.Period())
 	require.Equal(n.t, latestRound, readLatestRound())
 	return latestRound
 }
 
 // launchWithGateway also sets the members' GATEWAY_URL.
 func launchWithGateway(t *testing.T) (n *network, members []*operator, gateway *operator) {
-	n, members = launchNetwork(t)
+	n = newNetwork(t)
+	if !*isSkewDefault {
+		n.maxClockSkew = shortClockSkew
+	}
+	members = n.launchFourMembers()
 	gateway = n.createGateway(members[0])
 	gateway.waitForFullRound(n.genesis.Committee.Hash())
 	for _, member := range members {
@@ -257,9 +261,6 @@ func TestAcceptedLossOfTheNewestRoundMakesItAnOrphan(t *testing.T) {
 	n, members, gateway := launchWithGateway(t)
 	lostRound := stopNetwork(members, gateway)
 	damageNewestRound(members)
-	for _, member := range members {
-		member.runBlock("Old snapshot or backup", 0)
-	}
 	startNodes(members...)
 	acceptDataLoss(members...)
 

@@ -298,7 +298,5 @@ func TestUpgradeOfHomesThatHaveNeverRun(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	n.initBinary = *previousBinary
-	members := []*operator{n.newOperator("alice"), n.newOperator("bob"), n.newOperator("carol"), n.newOperator("dave")}
-	n.launchMembers(members...)
-	members[0].waitForFullRound(n.genesis.Committee.Hash())
+	n.launchFourMembers()
 }
