@@ -34,7 +34,7 @@ const (
 var (
 	pairCount     = flag.Int("pairs", 20, "the number of pairs of each cluster")
 	period        = flag.Duration("period", 500*time.Millisecond, "the period of each cluster whose test sets none")
-	isSkewDefault = flag.Bool("default-skew", false, "keep the default max_clock_skew in the tests of lost logs too, which then take minutes")
+	isSkewDefault = flag.Bool("default-skew", false, "keep the default max_clock_skew in the slow tests of lost logs too")
 )
 
 var executable string

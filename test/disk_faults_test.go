@@ -96,17 +96,18 @@ func (c *cluster) waitForRandomStep(random *rand.Rand, id int, round uint64) {
 	disktest.WaitForLogWrites(c.t, c.Manifest.Nodes[id].DataDirectory, 1+random.IntN(6))
 }
 
-func (c *cluster) getAdminStatus(id int) *admin.Status {
-	status, err := admin.NewClient(c.Manifest.Nodes[id].HomeDirectory).GetStatus(c.t.Context())
+// getAdminStatus asks node 0.
+func (c *cluster) getAdminStatus() *admin.Status {
+	status, err := admin.NewClient(c.Manifest.Nodes[0].HomeDirectory).GetStatus(c.t.Context())
 	require.NoError(c.t, err)
 	return status
 }
 
 // scheduleHandover has all approve a committee of the same members, and returns the round of its handover.
 func (c *cluster) scheduleHandover(all []int) (round uint64) {
-	next := c.approveMembers(c.getAdminStatus(0).Committee, all, all)
+	next := c.approveMembers(c.getAdminStatus().Committee, all, all)
 	require.Eventually(c.t, func() bool {
-		status := c.getAdminStatus(0)
+		status := c.getAdminStatus()
 		round = max(status.ActivationRound, status.LatestRound+1) - 1
 		return status.PendingHash == next.Hash() || status.CommitteeHash == next.Hash()
 	}, testTimeout, recordInterval)
@@ -230,7 +231,7 @@ func TestDiskFaultsAroundHandoversContradictNoAnswer(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
 		for range faultsPerSeed {
-			previous := c.getAdminStatus(0).CommitteeHash
+			previous := c.getAdminStatus().CommitteeHash
 			c.injectDiskFault(random, all, drawSubset(random, len(all), len(all)-1), func() uint64 {
 				return c.scheduleHandover(all) - 1 + random.Uint64N(3)
 			})
@@ -243,7 +244,7 @@ func TestCrashesAroundHandoversKeepEveryServedRound(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
 		for index := range faultsPerSeed {
-			previous, killed := c.getAdminStatus(0).CommitteeHash, all
+			previous, killed := c.getAdminStatus().CommitteeHash, all
 			if index%2 == 1 {
 				killed = drawSubset(random, len(all), len(all)-1)
 			}

@@ -91,7 +91,7 @@ func (r *recorder) recordAnswer(url string, number uint64, round *schema.Round) 
 		r.skippedBy[number] = url
 	case first == nil:
 		r.rounds[number] = round
-	case first.Header.Hash() != round.Header.Hash() || !assert.ObjectsAreEqual(first.Prices, round.Prices):
+	case first.Hash() != round.Hash() || !assert.ObjectsAreEqual(first.Prices, round.Prices):
 		r.violations[fmt.Sprintf("round %d has a second value at %s", number, url)] = true
 	}
 	if r.rounds[number] != nil && r.skippedBy[number] != "" {
@@ -103,7 +103,7 @@ func (r *recorder) recordAnswer(url string, number uint64, round *schema.Round) 
 func (r *recorder) checkHeader(url string, header *chain.Header) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if first := r.rounds[header.Round]; first != nil && first.Header.Hash() != header.Hash() {
+	if first := r.rounds[header.Round]; first != nil && first.Hash() != header.Hash() {
 		r.violations[fmt.Sprintf("round %d has a second header in the stream of %s", header.Round, url)] = true
 	}
 }

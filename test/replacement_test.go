@@ -67,7 +67,7 @@ func TestChangeWhoseNewMembersStopIsScheduledAgainAfterTheirReturn(t *testing.T)
 	next := c.approveMembers(c.Genesis.Committee, current, proposed)
 	var activationRound uint64
 	require.Eventually(t, func() bool {
-		activationRound = c.getAdminStatus(0).ActivationRound
+		activationRound = c.getAdminStatus().ActivationRound
 		return activationRound != 0
 	}, testTimeout, recordInterval)
 	c.kill(newcomers...)

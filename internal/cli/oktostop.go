@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	stopCheckInterval  = 250 * time.Millisecond
-	maxListedPairs = 10
+	stopCheckInterval = 250 * time.Millisecond
+	maxListedPairs    = 10
 )
 
 // stopLimits are the losses that the operator accepts.

@@ -10,7 +10,9 @@ import (
 
 func TestStopNeedsAQuorumAndAtMostTheAllowedLostPairs(t *testing.T) {
 	require.NoError(t, checkStopImpact(&admin.StopImpact{}, stopLimits{}))
-	impact := &admin.StopImpact{Round: 7, LostPairs: []string{"A-B", "C-D"}, UncertainPairs: []string{"E-F"}, UnreadyMembers: []string{"bob"}}
+	impact := &admin.StopImpact{
+		Round: 7, LostPairs: []string{"A-B", "C-D"}, UncertainPairs: []string{"E-F"}, UnreadyMembers: []string{"bob"},
+	}
 	sufficient := stopLimits{maxLostPairs: 2, maxUncertainPairs: 1}
 	require.NoError(t, checkStopImpact(impact, sufficient))
 	for _, limits := range []stopLimits{{maxLostPairs: 1, maxUncertainPairs: 9}, {maxLostPairs: 9}} {

@@ -198,7 +198,7 @@ func (d *driver) storeChain(output *replica.Output) error {
 	}
 	for _, certified := range output.Certificates {
 		if err := d.store.PutCertificate(&certified.Header, &certified.Certificate); err != nil {
-			return fmt.Errorf("store the certificate of round %d: %w", certified.Header.Round, err)
+			return fmt.Errorf("store the certificate of round %d: %w", certified.Round, err)
 		}
 	}
 	return nil

@@ -58,7 +58,8 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		inbox: newInbox(), syncJobs: newSyncQueue(),
 		metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
 	}
-	if d.root, err = historysync.LoadRoot(options.CheckpointFile, h.Genesis, rounds, options.Now, options.TrustExpiredCheckpoint); err != nil {
+	d.root, err = historysync.LoadRoot(options.CheckpointFile, h.Genesis, rounds, options.Now, options.TrustExpiredCheckpoint)
+	if err != nil {
 		return err
 	}
 	d.syncer = historysync.New(historysync.Options{
@@ -73,11 +74,11 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if d.feed,
-		err = feed.New(h.Config.Feed, feed.Options{
+	d.feed, err = feed.New(h.Config.Feed, feed.Options{
 		Period: h.Genesis.Period(), Logger: options.Logger, Registry: registry, StateDirectory: h.DataDirectory,
 		StateOwner: h.Key.PublicKey().String(),
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	if err := d.restoreMachine(h, recovery); err != nil {

@@ -70,7 +70,8 @@ func TestReplicaLearnsTheHeightOfALaterCheckpoint(t *testing.T) {
 	later, _ := f.builder.Extend(chaintest.Options{})
 	terms := []client.Term{{FirstRound: 1, CommitteeHash: f.home.Genesis.Committee.Hash()}}
 	f.home.CheckpointFile = filepath.Join(t.TempDir(), "checkpoint.json")
-	require.NoError(t, jsonfile.Write(f.home.CheckpointFile, client.Checkpoint{FormatVersion: 1, Header: later.Header, Terms: terms}, 0o600))
+	checkpoint := client.Checkpoint{FormatVersion: 1, Header: later.Header, Terms: terms}
+	require.NoError(t, jsonfile.Write(f.home.CheckpointFile, checkpoint, 0o600))
 	f.start()
 	require.Equal(t, later.Header.Height, f.machine.config.CheckpointHeight)
 }

@@ -34,7 +34,7 @@ const (
 
 var (
 	isOldByDefault = flag.Bool("old-network", false, "launch every network with an expired genesis file")
-	isSkewDefault  = flag.Bool("default-skew", false, "keep the default max_clock_skew in the tests of lost logs too, which then take minutes")
+	isSkewDefault  = flag.Bool("default-skew", false, "keep the default max_clock_skew in the slow tests of lost logs too")
 )
 
 // network is all that the operators have in common: the market and, later, the genesis.

@@ -168,7 +168,8 @@ func (n *oldNetwork) requireIntactHistory(oldRound uint64, auditedIDs ...int) {
 	for _, id := range auditedIDs {
 		for _, round := range []uint64{oldRound, newRound} {
 			n.waitForScriptOutput(fmt.Sprintf("rm -f bundle.json; oracle export %d --no-checkpoint --out bundle.json%s\n"+
-				"oracle audit --bundle bundle.json --no-checkpoint --genesis devnet/genesis.json", round, n.formatReaderFlags(id)), "is verified")
+				"oracle audit --bundle bundle.json --no-checkpoint --genesis devnet/genesis.json", round, n.formatReaderFlags(id)),
+				"is verified")
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 )
 
 func TestRestartCheckFailsOnlyForALostLogDuringAHalt(t *testing.T) {
+	lostLog := schema.RestartStatus{LostThroughRound: 9, NeedsDataLossAcceptance: true}
 	for _, test := range []struct {
 		status   schema.Status
 		severity Severity
@@ -18,8 +19,8 @@ func TestRestartCheckFailsOnlyForALostLogDuringAHalt(t *testing.T) {
 		{schema.Status{RestartStatus: schema.RestartStatus{IsFenced: true, FenceRound: 9}}, SeverityWarning, "fenced through round 9"},
 		{schema.Status{RestartStatus: schema.RestartStatus{RestartRound: 10}}, SeverityWarning, "restart at round 10"},
 		{schema.Status{LastOrphanRound: 5}, SeverityWarning, "the last being round 5"},
-		{schema.Status{RestartStatus: schema.RestartStatus{LostThroughRound: 9, NeedsDataLossAcceptance: true}}, SeverityWarning, "votes through round 9"},
-		{schema.Status{RestartStatus: schema.RestartStatus{LostThroughRound: 9, NeedsDataLossAcceptance: true}, Stale: true}, SeverityFailure, "accept-data-loss"},
+		{schema.Status{RestartStatus: lostLog}, SeverityWarning, "votes through round 9"},
+		{schema.Status{RestartStatus: lostLog, Stale: true}, SeverityFailure, "accept-data-loss"},
 	} {
 		finding := (&examination{status: &test.status}).checkRestarts(t.Context())
 		require.Equal(t, test.severity, finding.Severity, finding.Detail)
