@@ -1,8 +1,8 @@
 # KE25: smaller status errors
 
-- **State:** partly fixed. A snapshot can call a delisted pair unlisted if the list of pairs is late or omits it, or in a TypeScript view or subscription of all pairs, and a gateway's alert for unpriced pairs fires in its first weekend and on holidays. A read of a lost committee by its hash starts no repair.
+- **State:** partly fixed. A snapshot can call a delisted pair unlisted if the list of pairs is late or omits it, or in a TypeScript view or subscription of all pairs, and a gateway's alert for unpriced pairs fires in its first weekend and on holidays.
 - **Found by:** reviewers of the clients and nodes (models)
-- **Test:** `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`, `TestFirstSnapshotKnowsTheDelistingsBeforeTheCheckpoint` (`client`), "a first whole round knows ..." (`sdk/typescript/test/delistings.test.ts`), `TestReadOfALostCommitteeStartsTheRepairOfItsHandover` (`internal/store`); expected failures: `TestKnownReadOfALostCommitteeStartsNoRepair` (`internal/store`), `TestKnownSnapshotCallsADelistedPairUnknownWhileTheListOfPairsHangs` (`client`), "known: a subscription to all pairs ...", and the last case of `deploy/alerts_test.yml`
+- **Test:** `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`, `TestFirstSnapshotKnowsTheDelistingsBeforeTheCheckpoint` (`client`), "a first whole round knows ..." (`sdk/typescript/test/delistings.test.ts`), `TestReadOfALostCommitteeStartsTheRepairOfItsHandover`, `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`); expected failures: `TestKnownSnapshotCallsADelistedPairUnknownWhileTheListOfPairsHangs` (`client`), "known: a subscription to all pairs ...", and the last case of `deploy/alerts_test.yml`
 
 Fixed: a read that begins after a halt no longer shares an earlier, stale answer, which costs a joined read a second request during a halt. A Go view learns earlier delistings. A gateway that started at a checkpoint indexes the committees that it backfills (SE11).
 
@@ -10,8 +10,9 @@ After a start from a checkpoint, a snapshot said `ErrNotListed` where its client
 
 A read that missed both copies of an old committee started no repair, because the store cannot tell that hash from an invented one. A read of a stored round now reports its committee's handover as damaged. These two fixes ran only in the tests.
 
+A miss by hash alone now wakes a task that follows `previous_hash` from the active committee. It caches each link and reads only the missed document again, so an invented hash costs no I/O.
+
 Open:
-- A read of a lost committee by its hash alone starts no repair. It fails until a read of one of its rounds, or the scrub, finds the loss.
 - A snapshot still says `ErrNotListed`, which is true, if that list is late or omits the delisting, as it does for a pair that is listed again. An unbounded wait was tried: a hung `/v1/pairs` then stalled the latest round for 5 s, against Isolation.
 - So does a TypeScript view or subscription without a selection of pairs. The same wait broke two of its tests, one of which requires that a view sends nothing but its stream, and was undone.
 - `OraclePairsUnpriced` fires falsely in a gateway's first weekend and on holidays. A closed market and failed sources certify the same `no_price`, and a gateway knows no trading hours.

@@ -71,13 +71,9 @@ func (s *Store) RecordFork(other *chain.Round) error {
 	if isDropped || chain.CheckSameChain(&sameRound.Header, header) == nil {
 		return nil
 	}
-	if isDroppedBy(sameRound, other) {
+	stored := s.findRival(sameRound, other)
+	if stored == nil {
 		return fmt.Errorf("round %d follows a restart, and %w", header.Round, ErrConflict)
-	}
-	// A branch that skipped the round of a handover keeps the old committee at that height.
-	stored := sameRound
-	if sameHeight, err := s.RoundAtHeight(header.Height); err == nil && sameHeight.Header.CommitteeHash == header.CommitteeHash {
-		stored = sameHeight
 	}
 	committee, err := s.findForkCommittee(stored, header)
 	if err == nil {
@@ -87,6 +83,25 @@ func (s *Store) RecordFork(other *chain.Round) error {
 		return fmt.Errorf("round %d %w, and proves no fork: %w", header.Round, ErrConflict, err)
 	}
 	return s.saveFork(stored, other)
+}
+
+// findRival returns the stored round whose certificate proves a fork beside that of other, which contradicts sameRound.
+// It returns nil if other follows a restart that drops the stored rounds.
+func (s *Store) findRival(sameRound, other *chain.Round) *chain.Round {
+	header := &other.Header
+	if isDroppedBy(sameRound, other) {
+		// A committee cannot drop its own handover.
+		handovers, _ := s.ListHandovers(header.CommitteeHash, 1)
+		if len(handovers) == 0 || !handovers[0].Retires(header) || handovers[0].Certificate.Kind == chain.Restart {
+			return nil
+		}
+		return &chain.Round{Header: handovers[0].Header, Certificate: handovers[0].Certificate}
+	}
+	// A branch that skipped the round of a handover keeps the old committee at that height.
+	if sameHeight, err := s.RoundAtHeight(header.Height); err == nil && sameHeight.Header.CommitteeHash == header.CommitteeHash {
+		return sameHeight
+	}
+	return sameRound
 }
 
 // RecordForkPair is RecordFork for two unverified rounds that contradict each other. They may precede the store's

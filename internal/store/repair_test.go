@@ -92,7 +92,7 @@ func TestRepairRejectsAForgedReplacement(t *testing.T) {
 	f := newHandoverFixture(t)
 	f.damageRound(2)
 	for name, forge := range map[string]func(*chain.Round){
-		"result":      func(round *chain.Round) { round.Results[0].Price++ },
+		"result":      func(round *chain.Round) { round.Results[0].Estimate++ },
 		"header":      func(round *chain.Round) { round.Header.TimestampMs++ },
 		"certificate": func(round *chain.Round) { round.Certificate = f.rounds[0].Certificate },
 		"no quorum":   func(round *chain.Round) { round.Certificate = f.Certify(&round.Header, chain.Finalize, 2) },

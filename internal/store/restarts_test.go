@@ -168,6 +168,9 @@ func TestRestartOfARetiredCommitteeDropsNoRoundOfItsSuccessor(t *testing.T) {
 
 	require.ErrorIs(t, f.store.RecordFork(handedOver.rounds[4]), ErrConflict, "the search for the fork must go on")
 	require.ErrorIs(t, f.store.RecordFork(handedOver.rounds[2]), ErrFork)
+
+	require.ErrorIs(t, handedOver.store.RecordFork(f.rounds[2]), ErrFork)
+	require.True(t, handedOver.store.Forks()[0].Stored.IsHandover())
 }
 
 func TestStoredRoundOfAnotherBranchProvesAForkOnlyWithAValidCertificate(t *testing.T) {
