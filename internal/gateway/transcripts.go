@@ -15,6 +15,7 @@ import (
 	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/apiclient"
 	"github.com/pico-markets/oracle/internal/historysync"
+	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
@@ -25,6 +26,8 @@ const (
 	// transcriptBatchSize bounds the transcripts in memory.
 	transcriptBatchSize = 16
 	backfillWindowSize  = 256
+	// backfillCheckInterval exceeds the time of a page of rounds.
+	backfillCheckInterval = time.Second
 	// fullScanInterval separates the searches for transcripts that were deleted from the disk.
 	fullScanInterval = 6 * time.Hour
 )
@@ -69,6 +72,7 @@ func (g *gateway) fillTranscripts(ctx context.Context) {
 	fullScanAt := time.Now().Add(fullScanInterval)
 	historysync.RunWithRetries(ctx, func() <-chan struct{} { return g.historyChanged }, func() bool {
 		g.waitForCatchUp(ctx)
+		g.waitForRoundBackfill(ctx)
 		if g.hasNewHistory.Swap(false) || time.Now().After(fullScanAt) {
 			nextHeight, fullScanAt = 0, time.Now().Add(fullScanInterval)
 		}
@@ -83,6 +87,17 @@ func (g *gateway) fillTranscripts(ctx context.Context) {
 func (g *gateway) waitForCatchUp(ctx context.Context) {
 	for wait := g.getLeaseWait(nil); wait > 0 && ctxtime.Sleep(ctx, wait); {
 		wait = g.getLeaseWait(nil)
+	}
+}
+
+// waitForRoundBackfill returns once the gaps that jumps have left are filled, or stop shrinking.
+func (g *gateway) waitForRoundBackfill(ctx context.Context) {
+	for previous := []store.Gap(nil); ; {
+		gaps := slices.DeleteFunc(g.store.ListGaps(), func(gap store.Gap) bool { return gap.IsDamaged || gap.LastHeight < g.store.FirstHeight() })
+		if len(gaps) == 0 || slices.Equal(gaps, previous) || !ctxtime.Sleep(ctx, backfillCheckInterval) {
+			return
+		}
+		previous = gaps
 	}
 }
 

@@ -14,8 +14,10 @@ import (
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/home/restore"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // longChainLength exceeds ten pages of a backfill.
@@ -151,4 +153,60 @@ func TestNeededMemberThatIsFarBehindVotesAndBackfills(t *testing.T) {
 	lagging.waitForResponse(lagging.home.Config.API.Listen, "/v1/rounds/100", http.StatusServiceUnavailable, `"syncing"`)
 	runMembers(t, members, complete)
 	lagging.requireRounds(rounds)
+}
+
+// startRestartedChain runs three members whose restart has dropped rounds 6 to 15. It returns the fourth, which is stopped and has
+// the dropped branch from firstRound on, with its orphans and the URL of a running member.
+func startRestartedChain(t *testing.T, firstRound int) (absent *fixture, orphans []*chain.Round, url string) {
+	builder := chaintest.NewBuilder(4, 3, time.Now().UnixMilli()-100_000)
+	kept := builder.ExtendWithoutTranscripts(5)
+	base := builder.Tip
+	dropped := slices.Concat(kept, builder.ExtendWithoutTranscripts(10))
+	builder.Tip = base
+	builder.Restart(30)
+	kept = append(kept, builder.ExtendWithoutTranscripts(20)...)
+	absent = newStoredMember(t, builder, 3, dropped[firstRound-1:])
+	members := []*fixture{newStoredMember(t, builder, 0, kept), newStoredMember(t, builder, 1, kept), newStoredMember(t, builder, 2, kept)}
+	runMembers(t, append(members, absent), members...)
+	members[0].waitForNewRound(3)
+	return absent, dropped[max(firstRound-1, 5):], "http://" + members[0].home.Config.API.Listen
+}
+
+func (f *fixture) requireVotesAndOrphans(orphans []*chain.Round) {
+	f.t.Helper()
+	f.waitForNewRound(4)
+	for _, orphan := range orphans {
+		f.waitForResponse(f.home.Config.API.Listen, "/v1/orphans/"+orphan.Header.Hash().String(), http.StatusOK, "")
+	}
+	f.waitForMetric("oracle_forks 0")
+}
+
+func TestValidatorOnADroppedBranchFollowsTheRestart(t *testing.T) {
+	t.Parallel()
+	absent, orphans, _ := startRestartedChain(t, 1)
+	runMembers(t, nil, absent)
+	absent.requireVotesAndOrphans(orphans)
+}
+
+func TestKnownValidatorThatLacksTheBaseOfARestartNeedsARestore(t *testing.T) {
+	t.Parallel()
+	absent, orphans, url := startRestartedChain(t, 11)
+	logger := slog.New(slog.DiscardHandler)
+	stop := absent.runInBackground(Options{Logger: logger})
+	var violation error
+	absent.waitUntil("an orphan, or the advice to restore", func() bool {
+		_, status := absent.get(absent.home.Config.API.Listen, "/v1/status")
+		return strings.Contains(status, "oracle restore") || strings.Contains(status, `"last_orphan_round":15`)
+	})
+	time.Sleep(3 * absent.home.Genesis.Period())
+	if code, body := absent.get(absent.home.Config.API.Listen, "/v1/rounds/30"); code != http.StatusOK {
+		violation = fmt.Errorf("the first round after the restart has status %d: %s", code, body)
+	}
+	stop()
+
+	_, err := restore.FetchRounds(t.Context(), absent.home, []string{url}, false, logger)
+	require.NoError(t, err)
+	runMembers(t, nil, absent)
+	absent.requireVotesAndOrphans(orphans)
+	knownbug.ExpectFailure(t, "HI8", violation)
 }
