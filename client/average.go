@@ -122,7 +122,9 @@ func (c *Client) checkWindow(window time.Duration) error {
 // fetchWindowPart returns the results after parent, or the first ones if parent is nil, up to the end of
 // window or at least MaxRangeRounds. Short pages therefore gain no time, and the next endpoint never
 // continues from a first round that no successor has proven to be the window's.
-func (c *Client) fetchWindowPart(ctx context.Context, e *apiclient.Client, window averageWindow, parent *chain.Header) ([]pairResult, error) {
+func (c *Client) fetchWindowPart(
+	ctx context.Context, e *apiclient.Client, window averageWindow, parent *chain.Header,
+) ([]pairResult, error) {
 	var results []pairResult
 	for len(results) < MaxRangeRounds && (parent == nil || parent.TimestampMs < window.toMs) {
 		page, err := c.fetchWindowPage(ctx, e, window, parent)
@@ -144,7 +146,9 @@ func (c *Client) fetchWindowPart(ctx context.Context, e *apiclient.Client, windo
 	return results, nil
 }
 
-func (c *Client) fetchWindowPage(ctx context.Context, e *apiclient.Client, window averageWindow, parent *chain.Header) ([]pairResult, error) {
+func (c *Client) fetchWindowPage(
+	ctx context.Context, e *apiclient.Client, window averageWindow, parent *chain.Header,
+) ([]pairResult, error) {
 	endMs := max(window.toMs-1, 1)
 	if parent == nil {
 		return c.fetchPairResults(ctx, e, window.pair, fmt.Sprintf("from_ms=%d&to_ms=%d", max(window.fromMs, 1), endMs), MaxRangeRounds)

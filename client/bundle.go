@@ -120,7 +120,8 @@ func (c *Client) verifyBundleHeader(ctx context.Context, bundle *Bundle) error {
 	anchor := cmp.Or(bundle.Anchor, header)
 	switch {
 	case bundle.IsOrphan && (!anchor.IsUnknown(header.Round) || anchor.CommitteeHash != header.CommitteeHash):
-		return trust.NewUnverifiableError("the anchor, round %d, does not follow a restart that dropped round %d", anchor.Round, header.Round)
+		return trust.NewUnverifiableError("the anchor, round %d, does not follow a restart that dropped round %d",
+			anchor.Round, header.Round)
 	case !bundle.IsOrphan && anchor != header:
 		if _, err := anchor.VerifyAncestor(&header.Header, *cmp.Or(bundle.AnchorProof, &chain.HistoryProof{})); err != nil {
 			return trust.MarkUnverifiable(err)

@@ -183,7 +183,8 @@ func newClient(given Options, isWriter bool) (*Client, error) {
 		file: checkpointFile{options.CheckpointFile, options.Genesis}, tasks: failover.NewTasks(),
 		connectSlots: make(chan struct{}, maxConcurrentConnects), provingSlots: semaphore.NewWeighted(maxProvingStreams),
 		polls: pollState{
-			lastPolls: map[*apiclient.Client]poll{}, nextTimes: map[*apiclient.Client]time.Time{}, timeoutTimes: map[*apiclient.Client]time.Time{},
+			lastPolls: map[*apiclient.Client]poll{}, nextTimes: map[*apiclient.Client]time.Time{},
+			timeoutTimes: map[*apiclient.Client]time.Time{},
 		},
 		listings: format1Listings{pairs: map[string]termRange{}},
 	}

@@ -32,6 +32,8 @@ type recheckState struct {
 // unconfirmedAdvance exists until one endpoint has confirmed the terms since the checkpoint from.
 type unconfirmedAdvance struct {
 	from *Checkpoint
+	// source has the verifier of that checkpoint.
+	source source
 	// hasTimedOut describes the last request.
 	hasTimedOut atomic.Bool
 }
@@ -78,7 +80,7 @@ func (c *Client) limitCrossCheckWait(e *apiclient.Client, wait time.Duration) ti
 // The requests overlap, so that one that hangs since an outage does not hide the end of that outage.
 func (s source) scheduleRechecks(from *Checkpoint, hasTimedOut bool) {
 	c := s.client
-	stored, isRunning := c.rechecks.unconfirmed.LoadOrStore(s.Client, &unconfirmedAdvance{from: from})
+	stored, isRunning := c.rechecks.unconfirmed.LoadOrStore(s.Client, &unconfirmedAdvance{from: from, source: s})
 	pending := stored.(*unconfirmedAdvance)
 	pending.hasTimedOut.Store(hasTimedOut)
 	if hasTimedOut {
@@ -97,15 +99,15 @@ func (s source) scheduleRechecks(from *Checkpoint, hasTimedOut bool) {
 			if stored, _ := c.rechecks.unconfirmed.Load(s.Client); stored != pending {
 				return
 			}
-			requests.Go(func() { s.recheckHandovers(ctx, pending, c.options.RequestTimeout) })
+			requests.Go(func() { pending.recheckHandovers(ctx, c.options.RequestTimeout) })
 		}
 	})
 }
 
-// recheckHandovers compares the terms since pending.from with the endpoint of s, and waits up to timeout for its answer.
+// recheckHandovers compares the terms since pending.from with its endpoint, and waits up to timeout for its answer.
 // If retired keys have misled the client, that answer raises the fork alarm.
-func (s source) recheckHandovers(ctx context.Context, pending *unconfirmedAdvance, timeout time.Duration) {
-	c := s.client
+func (pending *unconfirmedAdvance) recheckHandovers(ctx context.Context, timeout time.Duration) {
+	s, c := pending.source, pending.source.client
 	requestCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := s.verifier.RecheckHandovers(requestCtx, unsharedSource{s}, pending.from)
@@ -129,7 +131,7 @@ func (c *Client) confirmStaleRoot(ctx context.Context) {
 		if isStale {
 			requests.Go(func() {
 				_, _ = c.rechecks.requests.ShareFetch(ctx, e, func(ctx context.Context) (struct{}, error) {
-					c.newSource(e).recheckHandovers(ctx, stored.(*unconfirmedAdvance), c.limitCrossCheckWait(e, c.options.RequestTimeout))
+					stored.(*unconfirmedAdvance).recheckHandovers(ctx, c.limitCrossCheckWait(e, c.options.RequestTimeout))
 					return struct{}{}, nil
 				})
 			})

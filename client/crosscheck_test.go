@@ -28,7 +28,7 @@ func TestRetiredKeysCannotForgeTheLatestPriceBesideAnHonestEndpoint(t *testing.T
 			oracle := newMemoryClient(t, network, options,
 				func(request *http.Request) (*http.Response, error) { return (*forging.Load())(request) },
 				func(request *http.Request) (*http.Response, error) {
-					return (*honest.Load()).addLatency(latency)(request)
+					return honest.Load().addLatency(latency)(request)
 				})
 			for range 100 {
 				forging.Store(new(newMemoryHost(forged)))
@@ -70,7 +70,8 @@ func TestForgedHandoverToTheRealSuccessorProvesNoHistory(t *testing.T) {
 	forged := newForgedFirstTerm()
 	require.Equal(t, network.Tip.Committee.Hash(), forged.HandOver(4, chaintest.NewPairs(3)).Header.NextCommitteeHash)
 	runEach(t, pastReads, func(t *testing.T, read pastRead) {
-		requireAuthenticPrice(t, network, newMemoryClient(t, network, client.Options{}, newMemoryHost(forged), newMemoryHost(network)), read, 1)
+		requireAuthenticPrice(t, network, newMemoryClient(t, network, client.Options{}, newMemoryHost(forged), newMemoryHost(network)),
+			read, 1)
 	})
 }
 
@@ -114,7 +115,8 @@ func TestHonestEndpointExposesRetiredKeysAfterItsOutage(t *testing.T) {
 		for _, outage := range []time.Duration{7 * time.Second, 10 * time.Second} {
 			runEach(t, pastReads, func(t *testing.T, read pastRead) {
 				outageEnd := time.Now().Add(outage)
-				oracle := newMemoryClient(t, network, client.Options{}, forged, honest.addLatency(latency).overrideUntil(outageEnd, serveOutage))
+				oracle := newMemoryClient(t, network, client.Options{}, forged,
+					honest.addLatency(latency).overrideUntil(outageEnd, serveOutage))
 				require.NoError(t, retryFirstRound(t, oracle, 2))
 				time.Sleep(time.Until(outageEnd))
 				_, err := read(t.Context(), oracle, network.Rounds[1])
@@ -147,7 +149,8 @@ func TestLaterCommitteeExposesAForgedCachedRound(t *testing.T) {
 	network, _ := newRotatedNetwork(t)
 	synctest.Test(t, func(t *testing.T) {
 		outageEnd := time.Now().Add(10 * time.Second)
-		oracle := newMemoryClient(t, network, client.Options{}, newMemoryHost(network).overrideUntil(outageEnd, newMemoryHost(newForgedFirstTerm())))
+		oracle := newMemoryClient(t, network, client.Options{},
+			newMemoryHost(network).overrideUntil(outageEnd, newMemoryHost(newForgedFirstTerm())))
 		require.NoError(t, retryFirstRound(t, oracle, 1))
 		time.Sleep(time.Until(outageEnd))
 		_, err := oracle.GetLatestRound(t.Context())

@@ -130,7 +130,7 @@ func (e *SkippedError) Unwrap() error { return ErrSkipped }
 // UnknownError means that Round may have been certified before a restart, but that the chain proves no result for it.
 type UnknownError struct {
 	Round uint64
-	// NextRound is the first published round after the restart. It is 0 if Round is the restart's uncertified base.
+	// NextRound is the first published round after the restart. It is 0 up to the restart's uncertified base.
 	NextRound uint64
 }
 
@@ -142,9 +142,13 @@ func (e *UnknownError) Error() string {
 func (e *UnknownError) Unwrap() error { return ErrUnknown }
 
 // newGapError returns why round, which lies in the gap before the verified header next, has no result.
-func newGapError(round uint64, next *chain.Header) error {
-	if next.IsUnknown(round) {
+// An uncertified header proves no gap, because a rival may have been certified for an earlier round.
+func newGapError(round uint64, next *chain.Header, isNextCertified bool) error {
+	switch {
+	case next.IsUnknown(round):
 		return &UnknownError{round, next.Round}
+	case !isNextCertified:
+		return &UnknownError{Round: round}
 	}
 	return &SkippedError{round, next.Round}
 }

@@ -39,7 +39,7 @@ func (c *Client) ExportBundle(ctx context.Context, round uint64) (*Bundle, error
 // ExportOrphan is ExportBundle for an unknown round that was certified before a restart dropped it.
 // It fails with ErrPruned if no endpoint holds that round with its transcript.
 func (c *Client) ExportOrphan(ctx context.Context, round uint64) (*Bundle, error) {
-	if err := checkRoundNumber("round", round); err != nil {
+	if err := checkRoundNumber(round); err != nil {
 		return nil, err
 	}
 	c.prepareRoot(ctx, chain.MaxRound)

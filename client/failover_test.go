@@ -255,7 +255,8 @@ func TestRetryAfterSuspendsRequests(t *testing.T) {
 		var refusalCount atomic.Int64
 		start := time.Now()
 		limiting := memoryHost(func(*http.Request) (*http.Response, error) {
-			return &http.Response{StatusCode: http.StatusTooManyRequests, Header: http.Header{"Retry-After": {"10"}}, Body: http.NoBody}, nil
+			return &http.Response{StatusCode: http.StatusTooManyRequests, Header: http.Header{"Retry-After": {"10"}},
+				Body: http.NoBody}, nil
 		}).countRequests(&refusalCount)
 		oracle := newMemoryClient(t, network, client.Options{}, newMemoryHost(network).overrideUntil(start.Add(10*time.Second), limiting))
 		for _, err := read(t, oracle); err != nil; _, err = read(t, oracle) {

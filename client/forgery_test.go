@@ -98,15 +98,21 @@ func TestVerifiedRoundCannotBeReplacedOrReplayed(t *testing.T) {
 	otherResult, otherHeader := cloneRound(t, network.Rounds[2]), cloneRound(t, network.Rounds[2])
 	alterPrice(otherResult)
 	otherHeader.Header.TimestampMs++
-	forgeries := map[string]*chain.Round{"results_root": otherResult, "invalid signature": otherHeader, "replay": network.Rounds[1]}
-	for reason, forged := range forgeries {
-		requireRejected(t, network, startRoundsNode(t, network, "/v1/rounds/latest", forged), reason, func(oracle *client.Client) error {
-			_, err := oracle.GetRound(ctx, 2)
-			require.NoError(t, err)
-			_, err = oracle.GetPrice(ctx, "BTC-USD")
-			return err
-		})
+	readAgain := func(oracle *client.Client) error {
+		_, err := oracle.GetRound(ctx, 2)
+		require.NoError(t, err)
+		_, err = oracle.GetPrice(ctx, "BTC-USD")
+		return err
 	}
+	for reason, forged := range map[string]*chain.Round{"results_root": otherResult, "invalid signature": otherHeader} {
+		requireRejected(t, network, startRoundsNode(t, network, "/v1/rounds/latest", forged), reason, readAgain)
+	}
+
+	replaying := startRoundsNode(t, network, "/v1/rounds/latest", network.Rounds[1])
+	err := readAgain(newClient(t, network, client.Options{}, replaying))
+	require.ErrorIs(t, err, client.ErrUnavailable, "an honest endpoint that lags has the same answer")
+	require.ErrorContains(t, err, "replay")
+	require.NoError(t, readAgain(newClient(t, network, client.Options{}, replaying, startNode(t, network).URL)))
 }
 
 func TestUnsignedRefusalsProveNothing(t *testing.T) {
@@ -248,7 +254,10 @@ func TestForgedProofsRejectOnlyTheirEndpoint(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(8)
 	honest := newMemoryHost(network)
-	forgeries := map[string]memoryHost{"malformed": func(*http.Request) (*http.Response, error) { return newJSONResponse(http.StatusOK, "{") }}
+	forgeries := map[string]memoryHost{"malformed": func(*http.Request) (*http.Response,
+		error) {
+		return newJSONResponse(http.StatusOK, "{")
+	}}
 	for index := range 7 {
 		forgeries[fmt.Sprint("authentic proof of leaf ", index)] = func(request *http.Request) (*http.Response, error) {
 			return honest(httptest.NewRequestWithContext(request.Context(), http.MethodGet, fmt.Sprint("/v1/history/7/", index), nil))

@@ -169,8 +169,10 @@ func TestPendingChecksOfEarlierReleasesAreIgnored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newBranch(4, 5, 6, 7, 8)
 		options := newOptionsWithCheckpoint(t, network)
-		pending := map[string]any{"headers": slices.Repeat([]chain.CertifiedHeader{chain.NewCertifiedHeader(newNetwork(5).Rounds[5])}, 1025)}
-		require.NoError(t, jsonfile.Write(options.CheckpointFile+".pending", map[string]any{"format_version": 1, "pending": pending}, 0o600))
+		pending := map[string]any{"headers": slices.Repeat([]chain.CertifiedHeader{chain.NewCertifiedHeader(newNetwork(5).Rounds[5])},
+			1025)}
+		require.NoError(t, jsonfile.Write(options.CheckpointFile+".pending", map[string]any{"format_version": 1, "pending": pending},
+			0o600))
 		var exported map[string]any
 		require.NoError(t, jsonfile.Read(options.CheckpointFile, &exported))
 		exported["pending"] = pending

@@ -209,7 +209,8 @@ func TestSlowFirstReadReturnsACurrentRound(t *testing.T) {
 		}
 		network.AddRounds(200)
 		host, start := newLiveHost(network, getNoDelay).addLatency(2*time.Second), time.Now()
-		_, err := newMemoryClient(t, network, client.Options{Now: time.Now, RequestTimeout: time.Hour}, host).GetPrice(t.Context(), "BTC-USD")
+		_, err := newMemoryClient(t, network, client.Options{Now: time.Now, RequestTimeout: time.Hour}, host).GetPrice(t.Context(),
+			"BTC-USD")
 		require.NoError(t, err)
 		require.Greater(t, time.Since(start).Milliseconds(), network.Genesis.MaxPriceAgeMs())
 	})

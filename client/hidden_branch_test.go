@@ -89,7 +89,8 @@ func TestAnotherEndpointSuppliesAWithheldProof(t *testing.T) {
 		runEach(t, map[string]memoryHost{"overloaded": refuseRequest, "pruned": refuseAsPruned, "hung": hangRequest},
 			func(t *testing.T, serveProofs memoryHost) {
 				host := newMemoryHost(network)
-				first, second := host.omitAttachedProofs().overrideProofs(serveProofs), host.overridePath("/v1/rounds/latest", refuseRequest)
+				first, second := host.omitAttachedProofs().overrideProofs(serveProofs), host.overridePath("/v1/rounds/latest",
+					refuseRequest)
 				oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, newNetwork(5)), first, second.addLatency(latency))
 				start := time.Now()
 				_, err := oracle.GetLatestRound(t.Context())
@@ -150,7 +151,8 @@ func TestOtherBranchServesNoRoundAfterTheCheckpoint(t *testing.T) {
 			}
 		}
 	})
-	requireFork(t, branch, verifyRoundJSON(t, newMemoryClient(t, network, newOptionsWithCheckpoint(t, newNetwork(5)), other), branch.Rounds[8]))
+	requireFork(t, branch, verifyRoundJSON(t, newMemoryClient(t, network, newOptionsWithCheckpoint(t, newNetwork(5)), other),
+		branch.Rounds[8]))
 	oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, newNetwork(5)), trusted)
 	require.ErrorIs(t, verifyRoundJSON(t, oracle, branch.Rounds[8]), client.ErrUnverifiable)
 }
@@ -160,7 +162,8 @@ func TestSubscriptionFromBeforeAForkDeliversNoOtherBranch(t *testing.T) {
 	t.Parallel()
 	network, branch := newNetwork(8), newBranch(4, 5, 6, 7, 8)
 	other := newMemoryHost(branch).overridePath("/v1/stream", newHostUpToRound(branch, 5)).overridePath("/v1/rounds/latest", hangRequest)
-	runEach(t, map[string]*chain.Header{"Subscribe": nil, "after round 1": &network.Rounds[1].Header, "after round 3": &network.Rounds[3].Header},
+	runEach(t, map[string]*chain.Header{"Subscribe": nil, "after round 1": &network.Rounds[1].Header,
+		"after round 3": &network.Rounds[3].Header},
 		func(t *testing.T, parent *chain.Header) {
 			proving := newMemoryHost(network).overridePath("/v1/stream", refuseRequest)
 			oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), other, proving)

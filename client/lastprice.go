@@ -96,11 +96,8 @@ func (c *Client) findLastPrice(ctx context.Context, pair string, result pairResu
 		if err != nil {
 			return nil, err
 		}
-		if result.header.Round != round {
-			return nil, newGapError(round, result.header)
-		}
-		if !result.isCertified {
-			return nil, &UnknownError{Round: round}
+		if result.header.Round != round || !result.isCertified {
+			return nil, newGapError(round, result.header, result.isCertified)
 		}
 	}
 	return &result, nil

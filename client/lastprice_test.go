@@ -216,7 +216,8 @@ func TestHungHistoryOfOneEndpointDelaysALastPriceByOneHedge(t *testing.T) {
 		network := newUnpricedNetwork()
 		honest := newMemoryHost(network)
 		hung := honest.addLatency(90*time.Millisecond).overridePath("/v1/rounds", hangRequest)
-		oracle := newMemoryClient(t, network, client.Options{HedgeDelay: client.DefaultHedgeDelay}, hung, honest.addLatency(50*time.Millisecond))
+		oracle := newMemoryClient(t, network, client.Options{HedgeDelay: client.DefaultHedgeDelay}, hung,
+			honest.addLatency(50*time.Millisecond))
 		for _, pair := range chaintest.NewPairs(3) {
 			start := time.Now()
 			requireStaleLastPrice(t, oracle, pair, 1)

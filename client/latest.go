@@ -137,6 +137,6 @@ func (c *Client) checkLatestRound(ctx context.Context, e *apiclient.Client, roun
 		return fork
 	}
 	// A replay and an endpoint that lags have the same answer.
-	return failover.MarkBehind(trust.NewUnverifiableError("%w: round %d is behind or a replay, expected at least round %d",
+	return failover.MarkBehind(fmt.Errorf("%w: round %d is behind or a replay, expected at least round %d",
 		ErrUnavailable, round.Header.Round, minRound))
 }

@@ -5,12 +5,15 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httputil"
 	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -30,7 +33,9 @@ var (
 	longHandoverCount = flag.Int("handovers", 20, "the handovers in the long history, at least 8")
 	longMemberCount   = flag.Int("members", 7, "the members of each committee of the long history")
 	longPairCount     = flag.Int("pairs", 400, "the pairs of the long history, at least 5")
-	maxReadCPU        = flag.Duration("max-cpu", 0, "the limit on the CPU time of each read of the long history; by default none")
+	otherReader       = flag.String("reader", "",
+		"a command that also reads the long history, as its ORACLE_* environment variables describe it")
+	maxReadCPU = flag.Duration("max-cpu", 0, "the limit on the CPU time of each read of the long history; by default none")
 )
 
 const (
@@ -113,6 +118,17 @@ func (h *longHistory) storeCopies(t *testing.T, parent *chain.Round, lastRound u
 			batch = nil
 		}
 	}
+}
+
+// runOtherReader runs the command of the -reader flag, such as a measurement of the TypeScript SDK.
+func (h *longHistory) runOtherReader(t *testing.T, checkpointFile string) {
+	arguments := strings.Fields(*otherReader)
+	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	command.Stdout, command.Stderr = t.Output(), t.Output()
+	command.Env = append(os.Environ(), "ORACLE_URL="+h.node.URL, "ORACLE_GENESIS_FILE="+h.WriteGenesis(t),
+		"ORACLE_CHECKPOINT_FILE="+checkpointFile, fmt.Sprint("ORACLE_NOW_MS=", h.Now().UnixMilli()),
+		fmt.Sprint("ORACLE_LAST_FORMAT1_ROUND=", h.lastFormat1Round), fmt.Sprint("ORACLE_LATEST_ROUND=", h.Tip.Header.Round))
+	require.NoError(t, command.Run())
 }
 
 // recordingTransport keeps each response with its header fields, and replays it for a repeated request.
@@ -200,14 +216,20 @@ func TestCostOfAReadIsIndependentOfTheLengthOfHistory(t *testing.T) {
 	require.Len(t, creator.Checkpoint().Terms, *longHandoverCount+1)
 	h.storeRound(t, nil)
 
+	if *otherReader != "" {
+		h.runOtherReader(t, options.CheckpointFile)
+	}
+
 	costs := map[string][]readCost{}
 	for range readSampleCount {
 		pair := h.Tip.Committee.Pairs[rand.N(len(h.Tip.Committee.Pairs)-3)+3]
 		for format, round := range map[string]uint64{
-			"format 1": 1 + rand.N(h.lastFormat1Round), "format 2": h.lastFormat1Round + 1 + rand.N(h.Tip.Header.Round-h.lastFormat1Round-1),
+			"format 1": 1 + rand.N(h.lastFormat1Round),
+			"format 2": h.lastFormat1Round + 1 + rand.N(h.Tip.Header.Round-h.lastFormat1Round-1),
 		} {
-			costs["price by round, "+format] = append(costs["price by round, "+format], h.measureRead(t, options.CheckpointFile, pair, round,
-				func(c *client.Client) (*client.Price, error) { return c.GetPriceAt(ctx, pair, round) }))
+			costs["price by round, "+format] = append(costs["price by round, "+format],
+				h.measureRead(t, options.CheckpointFile, pair, round,
+					func(c *client.Client) (*client.Price, error) { return c.GetPriceAt(ctx, pair, round) }))
 			costs["price by time, "+format] = append(costs["price by time, "+format], h.measureRead(t, options.CheckpointFile, pair, round,
 				func(c *client.Client) (*client.Price, error) {
 					return c.GetPriceAtTime(ctx, pair, getSampleTime(h.Network, round).Add(time.Second))

@@ -140,7 +140,9 @@ func TestDelistingsNeedNoListOfPairs(t *testing.T) {
 		network.HandOver(4, chaintest.NewPairs(5))
 		network.HandOver(4, chaintest.NewPairs(3))
 	}, func(t *testing.T, network *apitest.Network) {
-		hung := startDishonestNode(t, network, "/v1/pairs", func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() })
+		hung := startDishonestNode(t, network, "/v1/pairs", func(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+			<-r.Context().Done()
+		})
 		omitting := startEditingNode(t, network, "/v1/pairs", func(list *schema.PairList) { list.Pairs = nil })
 		inventing := startEditingNode(t, network, "/v1/pairs", func(list *schema.PairList) {
 			list.Pairs = append(list.Pairs, schema.PairListing{Pair: "NOPE-USD", Status: "delisted", LastListedRound: 4})

@@ -55,7 +55,7 @@ func (c *Client) readLatestRoundForPair(ctx context.Context, pair string) (*Snap
 // *NoPriceError, a *SkippedError, an *UnknownError, ErrNotPublished, ErrDelisted or ErrNotListed.
 func (c *Client) GetPriceAt(ctx context.Context, pair string, round uint64) (*Price, error) {
 	pair, err := chain.NormalizePair(pair)
-	if err := cmp.Or(err, checkRoundNumber("round", round), c.checkHistoryAccess(ctx)); err != nil {
+	if err := cmp.Or(err, checkRoundNumber(round), c.checkHistoryAccess(ctx)); err != nil {
 		return nil, err
 	}
 	if snapshot := c.getCachedRound(round); snapshot != nil && snapshot.Committee.FindPair(pair) >= 0 {
@@ -72,7 +72,7 @@ func (c *Client) GetPriceAt(ctx context.Context, pair string, round uint64) (*Pr
 		return nil, err
 	}
 	if result.header.Round != round {
-		return nil, newGapError(round, result.header)
+		return nil, newGapError(round, result.header, result.isCertified)
 	}
 	return c.getPairPrice(ctx, pair, result)
 }

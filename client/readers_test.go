@@ -79,7 +79,8 @@ func runEach[T any](t *testing.T, cases map[string]T, test func(*testing.T, T)) 
 
 // runInEachFormat builds a chain with extend in format 1, in format 2, and in format 1 before a switch, and passes each to test.
 func runInEachFormat(t *testing.T, extend func(*apitest.Network), test func(*testing.T, *apitest.Network)) {
-	for name, network := range map[string]*apitest.Network{"format 1": newFormat1Network(0), "format 2": newNetwork(0), "both": newFormat1Network(0)} {
+	for name, network := range map[string]*apitest.Network{"format 1": newFormat1Network(0), "format 2": newNetwork(0),
+		"both": newFormat1Network(0)} {
 		t.Run(name, func(t *testing.T) {
 			extend(network)
 			network.IsFormat1 = name == "format 1"

@@ -152,7 +152,8 @@ func TestNewerFormatHasItsOwnError(t *testing.T) {
 	newer.Header.FormatVersion = chain.FormatVersion + 1
 	host := func(request *http.Request) (*http.Response, error) {
 		if request.URL.Query().Has("pairs") {
-			return newJSONResponse(http.StatusOK, schema.RoundList{Rounds: []schema.Round{{CertifiedHeader: chain.NewCertifiedHeader(newer)}}})
+			return newJSONResponse(http.StatusOK,
+				schema.RoundList{Rounds: []schema.Round{{CertifiedHeader: chain.NewCertifiedHeader(newer)}}})
 		}
 		return newStreamResponse(request, func(w io.Writer) { writeRounds(w, newer) })
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // newRestartedNetwork has rounds 1 to 5 of newNetwork, and rounds 10 to 13 after restart 10.
@@ -210,4 +211,50 @@ func TestReadOfHistoryDiscoversATruncation(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrTruncated)
 		})
 	}
+}
+
+func TestGapBeforeAnUncertifiedBaseIsUnknown(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(2), newContext(t)
+	network.AddRound(chaintest.Options{Round: 5})
+	network.Rounds[5].Certificate = network.Restart(10)
+	network.AddRounds(2)
+	oracle := newClient(t, network, client.Options{}, startNode(t, network).URL)
+	_, priceErr := oracle.GetPriceAt(ctx, "BTC-USD", 3)
+	_, roundErr := oracle.GetRound(ctx, 3)
+	_, timeErr := oracle.GetPriceAtTime(ctx, "BTC-USD", getTime(3500))
+	for _, err := range []error{priceErr, roundErr, timeErr} {
+		require.Equal(t, &client.UnknownError{Round: 3}, err)
+	}
+	requireAuthenticPrice(t, network, oracle, pastReads["time"], 2)
+}
+
+// The next committee keeps the incarnation, so the leaf of this base is not marked.
+func TestUncertifiedHandoverProvesNoPrice(t *testing.T) {
+	t.Parallel()
+	buildNetwork := func(isBaseCertified bool) *apitest.Network {
+		network := newNetwork(0)
+		handover := network.HandOver(4, chaintest.NewPairs(3))
+		if certificate := network.Restart(9); !isBaseCertified {
+			handover.Certificate = certificate
+		}
+		network.Tip.Incarnation = 0
+		network.AddRounds(5)
+		return network
+	}
+	network, promoted := buildNetwork(false), buildNetwork(false)
+	promoted.Rounds[4].Certificate = network.Rounds[3].Certificate
+	runEach(t, pastReads, func(t *testing.T, read pastRead) {
+		_, err := read(t.Context(), newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), newMemoryHost(promoted)),
+			network.Rounds[4])
+		require.Error(t, err)
+		oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), newMemoryHost(network),
+			newMemoryHost(buildNetwork(true)))
+		requireAuthenticPrice(t, network, oracle, read, 4)
+	})
+	_, err := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), newMemoryHost(promoted)).GetPriceHistory(t.Context(),
+		"BTC-USD", 3, 4)
+	require.ErrorIs(t, err, chain.ErrInvalidSignature)
+	_, err = newClient(t, network, client.Options{}, startNode(t, network).URL).GetPriceAt(newContext(t), "BTC-USD", 4)
+	require.ErrorIs(t, err, client.ErrUnknown)
 }

@@ -217,7 +217,8 @@ func TestRecentlyRetiredKeysRaiseNoAlarm(t *testing.T) {
 			_, err := read(t, newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), newMemoryHost(forged)))
 			require.Error(t, err, name)
 			require.NotErrorIs(t, err, client.ErrFork, name)
-			snapshot, err := read(t, newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), newMemoryHost(forged), newMemoryHost(network)))
+			snapshot, err := read(t, newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), newMemoryHost(forged),
+				newMemoryHost(network)))
 			require.NoError(t, err, name)
 			require.Equal(t, *network.Tip.Header, snapshot.Header, name)
 		}

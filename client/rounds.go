@@ -21,7 +21,7 @@ const MaxRangeRounds = 1000
 
 // GetRound returns a past round, whatever its age. It fails with a *SkippedError, an *UnknownError or ErrNotPublished.
 func (c *Client) GetRound(ctx context.Context, round uint64) (*Snapshot, error) {
-	if err := cmp.Or(checkRoundNumber("round", round), c.checkHistoryAccess(ctx)); err != nil {
+	if err := cmp.Or(checkRoundNumber(round), c.checkHistoryAccess(ctx)); err != nil {
 		return nil, err
 	}
 	if snapshot := c.getCachedRound(round); snapshot != nil {
@@ -36,15 +36,10 @@ func (c *Client) GetRound(ctx context.Context, round uint64) (*Snapshot, error) 
 			return snapshots[0], nil
 		})
 	})
-	switch {
-	case err != nil:
-		return nil, err
-	case snapshot.Header.Round != round:
-		return nil, newGapError(round, &snapshot.Header)
-	case !snapshot.round.IsCertified():
-		return nil, &UnknownError{Round: round}
+	if err == nil && (snapshot.Header.Round != round || !snapshot.round.IsCertified()) {
+		return nil, newGapError(round, &snapshot.Header, snapshot.round.IsCertified())
 	}
-	return snapshot, nil
+	return snapshot, err
 }
 
 // getCachedRound returns nil unless round is in memory, and still proven to be in the chain.
@@ -123,9 +118,9 @@ func readPage[T any](
 	return page, err
 }
 
-func checkRoundNumber(name string, round uint64) error {
+func checkRoundNumber(round uint64) error {
 	if round == 0 || round > chain.MaxRound {
-		return fmt.Errorf("%s is %d, expected 1 to %d", name, round, uint64(chain.MaxRound))
+		return fmt.Errorf("round is %d, expected 1 to %d", round, uint64(chain.MaxRound))
 	}
 	return nil
 }
@@ -134,7 +129,7 @@ func checkRange(from uint64, limit int) error {
 	if limit < 1 || limit > MaxRangeRounds {
 		return fmt.Errorf("limit is %d, expected 1 to %d", limit, MaxRangeRounds)
 	}
-	return checkRoundNumber("round", from)
+	return checkRoundNumber(from)
 }
 
 // VerifyRoundJSON verifies a whole round in the API's JSON form that arrived by other means,
@@ -142,7 +137,8 @@ func checkRange(from uint64, limit int) error {
 // and for the proof that links it to the checkpoint.
 func (c *Client) VerifyRoundJSON(ctx context.Context, data []byte) (*Snapshot, error) {
 	var decoded schema.Round
-	if err := schema.Decode(bytes.NewReader(data), &decoded, chain.MaxPairs+schema.MaxPairRoundElements+chain.MaxFrontierLength); err != nil {
+	const maxElements = chain.MaxPairs + schema.MaxPairRoundElements + chain.MaxFrontierLength
+	if err := schema.Decode(bytes.NewReader(data), &decoded, maxElements); err != nil {
 		return nil, trust.MarkUnverifiable(err)
 	}
 	// Another reader of data could take the other value of a key that is repeated, in any case or with escapes.

@@ -262,3 +262,20 @@ func TestSubscriptionLeavesAnEndpointThatFallsBehindGradually(t *testing.T) {
 		}
 	})
 }
+
+func TestParentOfASubscriptionReplacesAnExpiredRoot(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(1)
+		network.HandOver(4, chaintest.NewPairs(3))
+		parent := network.AddRound(chaintest.Options{Round: 1000})
+		network.HandOver(8, chaintest.NewPairs(3))
+		network.AddRound(chaintest.Options{Round: 1040})
+		oracle := newMemoryClient(t, network, client.Options{MaxCheckpointAge: time.Minute}, newMemoryHost(network), hangRequest)
+		subscription := oracle.SubscribeAfter(t.Context(), &parent.Header)
+		defer subscription.Close()
+		requireRoundsFrom(t, network, subscription, 1001)
+		_, err := oracle.GetRound(t.Context(), 1001)
+		require.ErrorIs(t, err, client.ErrCheckpointExpired)
+	})
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -92,14 +93,15 @@ func readAtTime[T any](
 	}
 
 	first, isCertified := getHeader(rounds[0])
-	last, _ := getHeader(rounds[len(rounds)-1])
+	last, isLastCertified := getHeader(rounds[len(rounds)-1])
+	gapErr := newGapError(first.Round+1, last, isLastCertified)
 	switch {
 	case first.TimestampMs > timeMs:
 		return zero, fmt.Errorf("%s is %w, whose timestamp is %s", formatTime(timeMs), ErrBeforeFirstRound, formatTime(first.TimestampMs))
 	case !isCertified:
 		return zero, &UnknownError{Round: first.Round}
-	case last.IsUnknown(first.Round+1) && timeMs >= first.TimestampMs+c.genesis.PeriodMs:
-		return zero, &UnknownError{first.Round + 1, last.Round}
+	case last.Round > first.Round+1 && timeMs >= first.TimestampMs+c.genesis.PeriodMs && errors.Is(gapErr, ErrUnknown):
+		return zero, gapErr
 	}
 	return rounds[0], nil
 }

@@ -44,7 +44,7 @@ func (v *Verifier) prepareAdvance(ctx context.Context, source Source, root *Chec
 		FormatVersion: checkpointFormatVersion, Header: header.Header, Certificate: header.Certificate, Terms: slices.Clip(root.Terms),
 	}
 	for _, handover := range handovers {
-		next.Terms = append(next.Terms, Term{handover.Round + 1, handover.NextCommitteeHash})
+		next.Terms = append(next.Terms, Term{handover.Round + 1, handover.NextCommitteeHash, handover.Certificate.Kind == chain.Restart})
 	}
 	return &Advance{From: root, To: next, handovers: handovers}, nil
 }
@@ -113,7 +113,8 @@ func (v *Verifier) VerifyUnretired(ctx context.Context, source Source, header *c
 		return fmt.Errorf("round %d: %w", header.Round, ErrRetired)
 	}
 	_, err := v.prepareAdvance(ctx, source, root, header)
-	if err != nil || root.Header.Height == 0 || header.Supersedes(&root.Header) || chain.CheckSameChain(&root.Header, &header.Header) == nil {
+	if err != nil || root.Header.Height == 0 || header.Supersedes(&root.Header) ||
+		chain.CheckSameChain(&root.Header, &header.Header) == nil {
 		return err
 	}
 	return v.reportConflict(ctx, source, root, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *header})

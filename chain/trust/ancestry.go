@@ -23,8 +23,9 @@ type ancestry struct {
 // findAncestry proves whether earlier, whose round is not later, is in the history of the authentic header later.
 // It tries attached, which may be nil, before it asks source.
 func findAncestry(ctx context.Context, source Source, later, earlier *chain.Header, attached *chain.HistoryProof) (ancestry, error) {
+	mayBeAncestor := earlier.Height <= later.Height && chain.CheckSameChain(earlier, later) == nil
 	switch {
-	case earlier.Height > later.Height || chain.CheckSameChain(earlier, later) != nil:
+	case !mayBeAncestor:
 		return ancestry{}, nil
 	case earlier.Height+2 >= later.Height:
 		return ancestry{isAncestor: true, isRestartBase: earlier.Height < later.Height && later.FollowsRestart()}, nil

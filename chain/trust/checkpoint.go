@@ -32,6 +32,9 @@ type Checkpoint struct {
 type Term struct {
 	FirstRound    uint64     `json:"first_round"`
 	CommitteeHash chain.Hash `json:"committee_hash"`
+	// FollowsBase is set if the handover before FirstRound was verified with the certificate of a restart. Unlike that of
+	// any other base, its leaf is not marked, because the next committee keeps the incarnation.
+	FollowsBase bool `json:"follows_base,omitzero"`
 }
 
 // Arrival is the time at which a round was first verified. Its prices, and those of earlier rounds, are at least that old.
@@ -42,7 +45,11 @@ type Arrival struct {
 
 // NewGenesisCheckpoint returns the root of trust of a reader that has verified nothing.
 func NewGenesisCheckpoint(genesis *chain.Genesis) *Checkpoint {
-	return &Checkpoint{FormatVersion: checkpointFormatVersion, Header: *genesis.Header(), Terms: []Term{{1, genesis.Committee.Hash()}}}
+	return &Checkpoint{FormatVersion: checkpointFormatVersion, Header: *genesis.Header(), Terms: []Term{newFirstTerm(genesis)}}
+}
+
+func newFirstTerm(genesis *chain.Genesis) Term {
+	return Term{FirstRound: 1, CommitteeHash: genesis.Committee.Hash()}
 }
 
 // ParseCheckpoint decodes the JSON of a checkpoint, and checks that it belongs to genesis. It does not check its age.
@@ -86,7 +93,7 @@ func (c *Checkpoint) validate(genesis *chain.Genesis) error {
 		return fmt.Errorf("header: %w", c.Header.CheckFormat())
 	case c.Header.NetworkID != genesis.NetworkID():
 		return fmt.Errorf("header.network_id is %s, the genesis file has %s", c.Header.NetworkID, genesis.NetworkID())
-	case len(c.Terms) == 0 || c.Terms[0] != Term{1, genesis.Committee.Hash()}:
+	case len(c.Terms) == 0 || c.Terms[0] != newFirstTerm(genesis):
 		return errors.New("terms does not start with the genesis committee in round 1")
 	case c.FindTermIndex(c.Header.Round+1) != len(c.Terms)-1 || c.Terms[len(c.Terms)-1].CommitteeHash != c.Header.NextCommitteeHash:
 		return fmt.Errorf("terms does not end with header.next_committee_hash %s", c.Header.NextCommitteeHash)
@@ -122,6 +129,12 @@ func (c *Checkpoint) FindTerm(round uint64) Term { return c.Terms[c.FindTermInde
 // FindTermIndex returns the index in Terms of FindTerm.
 func (c *Checkpoint) FindTermIndex(round uint64) int {
 	return sort.Search(len(c.Terms)-1, func(index int) bool { return c.Terms[index+1].FirstRound > round })
+}
+
+// isUnmarkedBase reports whether round is a handover whose own certificate the reader has not seen.
+func (c *Checkpoint) isUnmarkedBase(round uint64) bool {
+	next := c.FindTerm(round + 1)
+	return next.FollowsBase && next.FirstRound == round+1
 }
 
 // HasCommittee reports whether the committee with the given hash has a term.

@@ -87,7 +87,8 @@ func (v *Verifier) followHandovers(
 		case len(page) == 0 || page[0].Round >= header.Round || page[0].Round <= previousRound:
 			return nil, NewUnverifiableError("no handover leads to committee %s of round %d", header.CommitteeHash, header.Round)
 		case page[0].CommitteeHash != hash:
-			return nil, NewUnverifiableError("handovers[%d] has committee_hash %s, expected %s", len(handovers), page[0].CommitteeHash, hash)
+			return nil, NewUnverifiableError("handovers[%d] has committee_hash %s, expected %s",
+				len(handovers), page[0].CommitteeHash, hash)
 		case !page[0].IsHandover():
 			return nil, NewUnverifiableError("handovers[%d], round %d, names no new committee", len(handovers), page[0].Round)
 		}

@@ -29,7 +29,8 @@ func (v *Verifier) reportConflict(ctx context.Context, source Source, root *Chec
 		err = NewUnverifiableError("round %d is not in the chain after restart %d", header.Round, root.Header.Incarnation)
 	case !root.HasCommittee(header.CommitteeHash):
 		var handovers []*chain.CertifiedHeader
-		if handovers, err = v.followHandovers(ctx, source, root, header); err == nil {
+		handovers, err = v.followHandovers(ctx, source, root, header)
+		if err == nil && handovers[0].Round <= root.Header.Round {
 			conflict.Conflicting, conflict.Proof = *handovers[0], nil
 		}
 	// A checkpoint that is a handover still rests on the certificate of the committee that it retires.

@@ -22,7 +22,8 @@ func (v *Verifier) compareFormat1Root(ctx context.Context, source Source, root *
 	return v.reportConflict(ctx, source, root, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *header})
 }
 
-// acceptFormat1Header checks an earlier header than root, which has no history root, by the certificate of a committee that is still active.
+// acceptFormat1Header checks an earlier header than root, which has no history root, by the certificate of a
+// committee that is still active.
 func (v *Verifier) acceptFormat1Header(ctx context.Context, source Source, root *Checkpoint, header *chain.CertifiedHeader) error {
 	for _, height := range []uint64{header.Height, header.Height - 2, header.Height + 2} {
 		if known, ok := v.format1Headers.Get(height); ok && chain.CheckSameChain(&known.Header, &header.Header) != nil {

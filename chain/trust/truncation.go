@@ -17,7 +17,10 @@ func findTruncation(ctx context.Context, source Source, trusted *chain.Header, l
 		if first, err = source.GetFirstHeader(ctx, trusted.Round); err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(CheckFirstRound(&first.Header, trusted.Round), checkAncestor(ctx, source, &later.Header, &first.Header)); err != nil {
+		if err := CheckFirstRound(&first.Header, trusted.Round); err != nil {
+			return nil, err
+		}
+		if err := checkAncestor(ctx, source, &later.Header, &first.Header); err != nil {
 			return nil, err
 		}
 	}

@@ -157,7 +157,7 @@ func (v *Verifier) VerifyHeaders(
 	for index := len(headers) - 1; index >= 0; index-- {
 		header := headers[index]
 		isCertified[index] = header.Certificate.Kind != chain.Restart
-		if needsCertificate || !isCertified[index] {
+		if needsCertificate || !isCertified[index] || root.isUnmarkedBase(header.Round) {
 			if err := v.VerifyCertificate(ctx, source, header); err != nil {
 				return nil, err
 			}

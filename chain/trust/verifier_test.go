@@ -27,7 +27,8 @@ func newChain(roundCount int) *testChain {
 
 // newBranch shares the first sharedCount rounds with newChain, and has other prices up to lastRound.
 func newBranch(sharedCount, lastRound int) *testChain {
-	return newChain(sharedCount).addRounds(lastRound-sharedCount, chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
+	return newChain(sharedCount).addRounds(lastRound-sharedCount,
+		chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
 }
 
 func (c *testChain) addRounds(count int, options chaintest.Options) *testChain {
@@ -138,7 +139,8 @@ func TestAlarmNeedsAValidCertificate(t *testing.T) {
 	for _, header := range branch.headers[2:] {
 		header.Certificate = branch.headers[0].Certificate
 		verifier := newVerifier(t, trusted, 1)
-		require.ErrorIs(t, errors.Join(trusted.verifyHeaders(verifier, header), branch.verifyHeaders(verifier, header)), chain.ErrInvalidSignature)
+		require.ErrorIs(t, errors.Join(trusted.verifyHeaders(verifier, header), branch.verifyHeaders(verifier, header)),
+			chain.ErrInvalidSignature)
 		require.NoError(t, verifier.GetFork())
 	}
 }
@@ -191,7 +193,8 @@ func TestLateHandoverRaisesTheAlarmOnlyIfItContradictsTheCheckpoint(t *testing.T
 func TestHandoverMustBeInTheHistoryOfTheNewHeader(t *testing.T) {
 	honest, forged := newChain(2).handOver(4).addRounds(12, chaintest.Options{}), newBranch(2, 9).handOver(4)
 	verifier := newVerifier(t, newChain(2), 1)
-	_, err := verifier.VerifyHeaders(t.Context(), handoverSource{honest, forged}, honest.headers[len(honest.headers)-1:], trust.Attachments{})
+	_, err := verifier.VerifyHeaders(t.Context(), handoverSource{honest, forged}, honest.headers[len(honest.headers)-1:],
+		trust.Attachments{})
 	require.ErrorContains(t, err, "round 12 is not in the history of round 20")
 	require.Len(t, verifier.GetCheckpoint().Terms, 1)
 }
@@ -216,7 +219,8 @@ func TestOnlyARestartBeforeTheCheckpointIsATruncation(t *testing.T) {
 			require.ErrorIs(t, err, trust.ErrFork, "base %d", baseRound)
 			continue
 		}
-		require.Equal(t, &trust.TruncatedError{BaseRound: uint64(baseRound), Restart: 12, LostRound: 7}, verifier.GetCheckpoint().Truncation)
+		require.Equal(t, &trust.TruncatedError{BaseRound: uint64(baseRound), Restart: 12, LostRound: 7},
+			verifier.GetCheckpoint().Truncation)
 		require.ErrorIs(t, verifier.AcknowledgeTruncation(11), trust.ErrTruncated)
 		require.NoError(t, verifier.AcknowledgeTruncation(12))
 		require.Nil(t, verifier.GetCheckpoint().Truncation)

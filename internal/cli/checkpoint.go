@@ -43,6 +43,7 @@ func newCheckpointCommand() *cobra.Command {
 		},
 	}
 	reader.register(command)
-	command.Flags().Var((*decimalFlag)(&restart), "acknowledge-truncation", "allow reads of history again after the restart with this number")
+	command.Flags().Var((*decimalFlag)(&restart), "acknowledge-truncation",
+		"allow reads of history again after the restart with this number")
 	return command
 }

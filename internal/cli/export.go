@@ -15,9 +15,10 @@ func newExportCommand() *cobra.Command {
 	var reader readerFlags
 	var outputFile string
 	command := &cobra.Command{
-		Use:     "export ROUND",
-		Short:   "Write a bundle from which `oracle audit --bundle` recomputes a round offline",
-		Long:    "Write a round with its transcript and proofs. For a round that a restart has dropped, write its orphan if a node holds it.",
+		Use:   "export ROUND",
+		Short: "Write a bundle from which `oracle audit --bundle` recomputes a round offline",
+		Long: "Write a round with its transcript and proofs. For a round that a restart has dropped, write its orphan\n" +
+			"if a node holds it.",
 		Example: "  oracle export 12 --url http://127.0.0.1:8080 --genesis genesis.json",
 		Args:    withUsage(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, args []string) error {

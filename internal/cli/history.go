@@ -104,7 +104,11 @@ func (o *historyOptions) printHistory(ctx context.Context, oracle *client.Client
 // printEntry prints the skipped and unknown rounds from round from on, and then entry, as far as they are in the range.
 func (o *historyOptions) printEntry(output io.Writer, from uint64, entry client.HistoryEntry) error {
 	if !o.isJSON {
-		fmt.Fprint(output, formatMissingRounds(from-1, min(entry.Round, o.to+1), entry.Incarnation))
+		unknownEnd := entry.Incarnation
+		if errors.Is(entry.Reason, client.ErrUnknown) {
+			unknownEnd = entry.Round
+		}
+		fmt.Fprint(output, formatMissingRounds(from-1, min(entry.Round, o.to+1), unknownEnd))
 	}
 	if entry.Round > o.to {
 		return nil

@@ -26,7 +26,8 @@ type pairOutput struct {
 func newPairOutput(pair string, price *client.Price, reason error) *pairOutput {
 	if noPrice, ok := errors.AsType[*client.NoPriceError](reason); ok {
 		return &pairOutput{
-			Pair: pair, Status: schema.StatusNoPrice, Bounds: noPrice.Bounds, Reason: noPrice.Reason, LastPricedRound: noPrice.LastPricedRound,
+			Pair: pair, Status: schema.StatusNoPrice, Bounds: noPrice.Bounds,
+			Reason: noPrice.Reason, LastPricedRound: noPrice.LastPricedRound,
 		}
 	}
 	if reason != nil {

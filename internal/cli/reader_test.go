@@ -330,7 +330,8 @@ func TestCommandsShowBoundsAndApplyTheReadersLimits(t *testing.T) {
 	_, err := f.runOnline("price", "BTC-USD")
 	require.ErrorContains(t, err, "no_price in round 8: too_uncertain  estimate 100  bounds 99.206349 to 100.8")
 	f.requireOutput("price BTC-USD --json", client.ErrNoPrice,
-		`"estimate":"100","lower_bound":"99.206349","upper_bound":"100.8","evidence_age_ms":30000,"reason":"too_uncertain","last_priced_round":7`)
+		`"estimate":"100","lower_bound":"99.206349","upper_bound":"100.8","evidence_age_ms":30000,`,
+		`"reason":"too_uncertain","last_priced_round":7`)
 	for _, commandLine := range []string{"watch BTC-USD --count 1", "history BTC-USD --from 8", "audit 8 --pair BTC-USD"} {
 		f.requireOutput(commandLine, nil, "BTC-USD no_price reason too_uncertain "+bounds)
 	}
@@ -396,7 +397,8 @@ func TestPastAndLastPricesNeedNoCommitteeOrWholeRound(t *testing.T) {
 	}})
 	f.requireOutput("checkpoint", nil)
 	for commandLine, expectedCount := range map[string]int{
-		"price BTC-USD --round 7": 1, fmt.Sprint("price BTC-USD --at ", f.network.Genesis.SampleTimeMs(9)+1): 1, "price T2-USD --last-priced": 2,
+		"price BTC-USD --round 7": 1, fmt.Sprint("price BTC-USD --at ",
+			f.network.Genesis.SampleTimeMs(9)+1): 1, "price T2-USD --last-priced": 2,
 	} {
 		for len(paths) > 0 {
 			<-paths

@@ -110,7 +110,8 @@ func TestProbeRestoresThePreferredEndpoint(t *testing.T) {
 
 func TestReadFailsWithEveryCauseOrAtOnceWithAPermanentOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, err := newPool(t, answer{err: trust.ErrPruned}, answer{err: trust.ErrUnverifiable}, hung).measureRead(t.Context(), failover.SmallRead)
+		_, err := newPool(t, answer{err: trust.ErrPruned}, answer{err: trust.ErrUnverifiable}, hung).measureRead(t.Context(),
+			failover.SmallRead)
 		for _, cause := range []error{trust.ErrPruned, trust.ErrUnverifiable, trust.ErrUnavailable} {
 			require.ErrorIs(t, err, cause)
 		}
@@ -184,7 +185,9 @@ func TestSharedFetchEndsWithItsLastCaller(t *testing.T) {
 func TestLateCallerRepeatsAFetchWhoseResultIsOutdated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var fetches failover.SharedFetches[int, answer]
-		go func() { _, _ = fetches.ShareFetch(t.Context(), 1, answer{time.Second, trust.ErrNotPublished}.waitForAnswer) }()
+		go func() {
+			_, _ = fetches.ShareFetch(t.Context(), 1, answer{time.Second, trust.ErrNotPublished}.waitForAnswer)
+		}()
 		synctest.Wait()
 		isFinal := func(_ answer, err error) bool { return !errors.Is(err, trust.ErrNotPublished) }
 		_, err := fetches.ShareOrRepeatFetch(t.Context(), 1, isFinal, healthy.waitForAnswer)

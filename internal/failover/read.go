@@ -235,7 +235,8 @@ func (p *Pool) ReportFailure(e *apiclient.Client, err error) error {
 	switch {
 	case isBehind:
 		p.recordFailure(e, MinRetryDelay)
-	case errors.Is(err, trust.ErrUnverifiable), errors.Is(err, chain.ErrUnsupportedFormat), errors.Is(err, trust.ErrUnavailable) && !isRefusedRequest:
+	case errors.Is(err, trust.ErrUnverifiable), errors.Is(err, chain.ErrUnsupportedFormat),
+		errors.Is(err, trust.ErrUnavailable) && !isRefusedRequest:
 		p.recordFailure(e, MaxRetryDelay)
 	}
 	if p.OnError != nil {

@@ -107,7 +107,8 @@ func buildRestartsScenario(t *testing.T) (*fixture, []expectation) {
 	getTimeMs := f.network.Genesis.SampleTimeMs
 	fromMs, toMs := getTimeMs(certifiedBase-3), getTimeMs(uncertifiedBase+8)
 	return f, append(f.listLatestExpectations(),
-		expect(testcase.Read{Method: "subscribe", Pair: pair, Round: f.network.Tip.Header.Round}, f.formatPrice(f.network.Tip.Header.Round)),
+		expect(testcase.Read{Method: "subscribe", Pair: pair, Round: f.network.Tip.Header.Round},
+			f.formatPrice(f.network.Tip.Header.Round)),
 		expect(testcase.Read{Method: "getPriceAt", Pair: pair, Round: certifiedBase - 1}, f.formatPrice(certifiedBase-1)),
 		expect(testcase.Read{Method: "getPriceAt", Pair: pair, Round: certifiedBase}, f.formatPrice(certifiedBase)),
 		expect(testcase.Read{Method: "getPriceAt", Pair: pair, Round: certifiedBase + 2}, "unknown "),
@@ -141,7 +142,8 @@ func buildTruncationScenario(t *testing.T) (*fixture, []expectation) {
 // listLatestExpectations requires a latest round with a price of BTC-USD.
 func (f *fixture) listLatestExpectations() (expectations []expectation) {
 	for _, method := range []string{"getLatestRound", "getPrice", "getLastPrice", "view"} {
-		expectations = append(expectations, expect(testcase.Read{Method: method, Pair: "BTC-USD"}, f.formatPrice(f.network.Tip.Header.Round)))
+		expectations = append(expectations,
+			expect(testcase.Read{Method: method, Pair: "BTC-USD"}, f.formatPrice(f.network.Tip.Header.Round)))
 	}
 	return expectations
 }
