@@ -125,7 +125,7 @@ func (c *Client) probeEndpoint(ctx context.Context, e *apiclient.Client) bool {
 	return isFresh && time.Since(start) < c.options.HedgeDelay
 }
 
-// checkLatestRound rejects an unverified latest round that is uncertified or below minRound, with the *ForkError if it proves one.
+// checkLatestRound rejects an unverified latest round that is uncertified or below minRound, as a forgery or a fork if it is one.
 func (c *Client) checkLatestRound(ctx context.Context, e *apiclient.Client, round *chain.Round, minRound uint64) error {
 	if !round.IsCertified() {
 		return trust.NewUnverifiableError("latest round %d: %w", round.Header.Round, chain.ErrUncertified)
@@ -133,8 +133,10 @@ func (c *Client) checkLatestRound(ctx context.Context, e *apiclient.Client, roun
 	if round.Header.Round >= minRound {
 		return nil
 	}
-	if fork := c.trust.FindFork(ctx, c.newSource(e), new(chain.NewCertifiedHeader(round))); fork != nil {
-		return fork
+	headers := []*chain.CertifiedHeader{new(chain.NewCertifiedHeader(round))}
+	_, err := c.trust.VerifyHeaders(ctx, c.newSource(e), headers, trust.Attachments{})
+	if errors.Is(err, ErrUnverifiable) && !errors.Is(err, errNoProof) {
+		return err
 	}
 	// A replay and an endpoint that lags have the same answer.
 	return failover.MarkBehind(fmt.Errorf("%w: round %d is behind or a replay, expected at least round %d",
