@@ -26,12 +26,12 @@ func (s *simulation) applyDiskFault(n *node, fault DiskFault, snapshot disk) {
 	case DiskIntact:
 		return
 	case DiskRolledBack:
-		if !s.admitForgetting(n, snapshot.LatestHeight(), s.hasWrongClocks() || s.hasByzantineNodes()) {
+		if !s.admitForgetting(n, snapshot.getLatestRound(), s.hasWrongClocks() || s.hasByzantineNodes()) {
 			return
 		}
 		n.disk = snapshot
 	case DiskWiped, DiskLogLost:
-		if s.hasWrongClocks() && !s.admitForgetting(n, 0, true) {
+		if false && s.hasWrongClocks() && !s.admitForgetting(n, 0, true) {
 			return
 		}
 		n.disk.log, n.disk.isLogLost, n.lostRound = nil, true, unknownRound
@@ -56,14 +56,14 @@ func (s *simulation) hasWrongClocks() bool {
 	})
 }
 
-// admitForgetting reports whether n may take part in restarts although it has forgotten all above keptHeight.
+// admitForgetting reports whether n may take part in restarts although it has forgotten all above keptRound.
 // Any number of nodes may, except across a handover, or if their fences can fail. Then they count as faulty,
 // and must stay below a third with the faulty members.
-func (s *simulation) admitForgetting(n *node, keptHeight uint64, canFenceFail bool) bool {
+func (s *simulation) admitForgetting(n *node, keptRound uint64, canFenceFail bool) bool {
 	isForgetful := func(other *node) bool {
 		return other == n || other.isByzantine || other.forgottenRound != 0 && other.disk.getLatestRound() <= other.forgottenRound
 	}
-	crossesHandover := !s.config.AllowsLossAcrossHandovers && s.mayHaveHandoverAbove(keptHeight)
+	crossesHandover := !s.config.AllowsLossAcrossHandovers && s.mayHaveHandoverAbove(keptRound)
 	if (canFenceFail || crossesHandover) && !s.isWithinBudget(func(other *node) bool { return isForgetful(other) || s.isStoppedForever(other.id) }) {
 		return false
 	}
@@ -106,11 +106,13 @@ func (s *simulation) markForgotten(state *heightState) {
 	}
 }
 
-// mayHaveHandoverAbove reports whether a handover above height is published, or may be from the votes that are cast.
-func (s *simulation) mayHaveHandoverAbove(height uint64) bool {
+// mayHaveHandoverAbove reports whether a handover after round is published on any branch, or may be from the votes that are cast.
+func (s *simulation) mayHaveHandoverAbove(round uint64) bool {
 	return slices.ContainsFunc(s.priceHeights, func(state *heightState) bool {
-		isOpen := state.header == nil && !state.seal.finalHash.IsZero() && !state.tip.Header.PendingCommitteeHash.IsZero()
-		return state.height > height && (isOpen || state.header != nil && state.header.IsHandover())
+		if state.header != nil {
+			return state.header.IsHandover() && state.header.Round > round
+		}
+		return state.tip.MinRound() > round && !state.seal.finalHash.IsZero() && !state.tip.Header.PendingCommitteeHash.IsZero()
 	})
 }
 
@@ -128,7 +130,7 @@ func (s *simulation) acceptDataLoss(n *node) bool {
 	if n.machine == nil || !n.isStillSittingOut() {
 		return true
 	}
-	if !s.admitForgetting(n, s.head.tip.Header.Height, false) {
+	if !s.admitForgetting(n, s.head.tip.Header.Round, false) {
 		return false
 	}
 	s.tracef(n, "accepts the loss of data")

@@ -58,6 +58,12 @@ func Generate(seed uint64, memberCount int) Config {
 	if g.config.MinJumpRounds != 0 && g.drawChance(0.3) {
 		g.config.Faults = append(g.config.Faults, g.drawLongOutage())
 	}
+	// Beside faulty members, a third of the weight may not roll back.
+	if len(g.faulty) == 0 && g.drawChance(0.4) {
+		for range drawOne(g, 1, 1, 2) {
+			g.config.Faults = append(g.config.Faults, g.drawTruncation()...)
+		}
+	}
 	return g.config
 }
 
@@ -66,6 +72,37 @@ func (g *generator) drawLongOutage() Fault {
 	period := g.config.Period
 	return Fault{At: g.drawFaultTime() + period/2, Duration: 2*period + g.drawDuration(3*period), Nodes: g.drawNodes(1),
 		Effect: drawOne[Effect](g, g.drawCrash(), Pause{}, Partition{})}
+}
+
+// drawTruncation makes a quorum lose its newest rounds while their only holders are away. Those return after a restart has dropped them.
+func (g *generator) drawTruncation() []Fault {
+	period := g.config.Period
+	var holders, losers []int
+	for _, id := range g.drawNodes(g.nodeCount) {
+		if IsWithinBudget(g.config.Committees, func(node int) bool { return node == id || slices.Contains(holders, node) }) {
+			holders = append(holders, id)
+		} else {
+			losers = append(losers, id)
+		}
+	}
+
+	snapshotAt, downtime := g.drawFaultTime(), g.drawDuration(drawOne(g, time.Second, period))
+	lostAt := snapshotAt + period/2 + g.drawDuration(3*period)
+	crash := Crash{Trigger: Trigger{Delay: lostAt - snapshotAt}, Disk: drawOne(g, DiskRolledBack, DiskRolledBack, DiskWiped)}
+	absence := drawOne[Effect](g, Crash{}, Pause{}, Partition{})
+	faults := []Fault{
+		{At: snapshotAt, Duration: downtime, Nodes: losers, Effect: crash},
+		{At: lostAt, Duration: downtime + 3*time.Second + g.drawDuration(4*period), Nodes: holders, Effect: absence},
+	}
+	if crash.Disk == DiskWiped {
+		faults = append(faults, Fault{At: lostAt + downtime + g.drawDuration(time.Second), Nodes: losers, Effect: AcceptDataLoss{}})
+	}
+	// A power loss after the snapshot puts a whole incarnation among the lost rounds.
+	if g.drawChance(0.4) {
+		faults = append(faults, Fault{At: snapshotAt + g.drawDuration(period), Duration: g.drawDuration(period / 2),
+			Nodes: ListNodes(0, g.nodeCount), Effect: Crash{}})
+	}
+	return faults
 }
 
 // drawNeighborhood puts at least four nodes so close together that some rely on the others as aggregators.

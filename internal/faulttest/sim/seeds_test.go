@@ -30,7 +30,8 @@ func runSweep(t *testing.T, sweep Sweep) map[string]int {
 func TestFixedSeeds(t *testing.T) {
 	totals := runSweep(t, Sweep{SeedCount: 2000})
 	exercised := []string{"seeds with twins", "crashes with a disk fault", "evidence", "rounds skipped", "rounds with a handover",
-		"rounds with a no_price", "rounds decided after view 0", "checks of a deadline", "jumps"}
+		"rounds with a no_price", "rounds decided after view 0", "checks of a deadline", "jumps",
+		"restarts", "rounds unknown", "bases without a certificate", "orphans", "truncations"}
 	for _, behavior := range byzantine.Behaviors {
 		exercised = append(exercised, "behavior "+string(behavior))
 	}

@@ -25,6 +25,10 @@ func (r *Replica) loadDocument(hash chain.Hash) (*chain.Committee, error) {
 	if committee := r.documents.byHash[hash]; committee != nil {
 		return committee, nil
 	}
+	if committee := r.config.Genesis.Committee; committee.Hash() == hash {
+		r.keepDocument(committee)
+		return committee, nil
+	}
 	committee, err := r.config.History.Committee(hash)
 	if err == nil {
 		r.keepDocument(committee)

@@ -134,3 +134,23 @@ func TestNodeWithoutRoundsRecordsNoFork(t *testing.T) {
 	require.Error(t, err)
 	require.Zero(t, result)
 }
+
+func TestRoundThatARestartHasDroppedBeforeAHandoverIsNoFork(t *testing.T) {
+	for _, isHandover := range []bool{false, true} {
+		builder := chaintest.NewBuilder(4, 1, 1000)
+		next := builder.NewCommittee(4, 4, chaintest.NewPairs(1))
+		for range 3 {
+			builder.Extend(chaintest.Options{Approve: next})
+		}
+		base := builder.Tip
+		dropped, _ := builder.Extend(chaintest.Options{IsHandoverRefused: !isHandover})
+		require.Equal(t, isHandover, dropped.Header.IsHandover())
+		builder.Tip = base
+		builder.Restart(6)
+		builder.Extend(chaintest.Options{})
+
+		result, err := newChain(builder).VerifyResponse(encodeRounds(dropped), dropped.Header.Height)
+		require.Error(t, err)
+		require.Equal(t, isHandover, result.Fork != nil)
+	}
+}

@@ -186,7 +186,8 @@ func (c Chain) verifyFork(round *chain.Round, contradiction error) (Result, erro
 	tip := c.Tip.Header
 	// A restart after a loss of disks can drop rounds, but must not drop a handover.
 	isOfOtherIncarnation := round.Header.Incarnation != c.Tip.Incarnation && !tip.IsHandover()
-	if isOfOtherIncarnation || !round.IsCertified() {
+	isOrphan := tip.Supersedes(&round.Header) && !round.Header.IsHandover()
+	if isOfOtherIncarnation || isOrphan || !round.IsCertified() {
 		return Result{}, contradiction
 	}
 

@@ -104,6 +104,10 @@ type Requester struct {
 	quorumAt, enteredQuorumAt time.Duration
 	// restartCount restarts were entered since the last certified round.
 	restartCount int
+	// timeoutCounts has, by member, the timeouts since the last certified round in which it was fenced.
+	// hasTimeoutFired means that the present stall is counted there.
+	timeoutCounts   map[int]int
+	hasTimeoutFired bool
 }
 
 // Clock gives a Requester the round numbers of the wall clock.
@@ -159,7 +163,7 @@ func (r *Requester) observeTip(s Situation) {
 	}
 	// A successful restart does not restore the timeout, or restarts could abort one slow round after another.
 	if s.Tip.Incarnation == s.Tip.Header.Incarnation {
-		r.restartCount = 0
+		r.restartCount, r.timeoutCounts = 0, nil
 	}
 	r.tipHeight, r.tipIncarnation = s.Tip.Header.Height, s.Tip.Incarnation
 	r.tipChangedAt, r.stalledSince = s.Members.Clock.Now, 0
@@ -180,7 +184,7 @@ func (r *Requester) requestIfStalled(s Situation, clock Clock) {
 		return
 	}
 
-	if m.Committee.IsQuorum(m.Committee.SumWeights(signers)) && !r.hasTimedOut(s, clock) {
+	if m.Committee.IsQuorum(m.Committee.SumWeights(signers)) && !r.hasTimedOut(s, clock, fenced) {
 		return
 	}
 	// At short periods, requests that rose with each round would make every member enter another restart. So would
@@ -202,16 +206,41 @@ func (r *Requester) raiseRequest(s Situation, restart uint64) {
 }
 
 // hasTimedOut counts from when the open instance is due on the clocks of a quorum, so that one fast clock requests nothing.
-func (r *Requester) hasTimedOut(s Situation, clock Clock) bool {
+// Each fenced member has its own backoff. A common one would grow during an outage, and delay the member that ends it.
+func (r *Requester) hasTimedOut(s Situation, clock Clock, fenced chain.Bitmap) bool {
 	m := s.Members
 	if clock.GetDueRound(0) < s.Tip.MinRound() {
 		return false
 	}
-	m.Clock.SetOnce(&r.stalledSince)
+	if r.stalledSince == 0 {
+		r.stalledSince, r.hasTimeoutFired = m.Clock.Now, false
+	}
+	if r.hasTimeoutFired {
+		return true
+	}
+
+	if fenced.Count() == 0 {
+		fenced = m.NewBitmap(m.Self)
+	}
+	shift := maxTimeoutShift
+	for member := range fenced.All() {
+		shift = min(shift, r.timeoutCounts[member])
+	}
 	// A seal can wait a quarter period for the commits of slow members.
-	timeoutAt := r.stalledSince + m.GetStallTimeout()<<min(r.restartCount, maxTimeoutShift) + s.Tip.Genesis.Period()/4
+	timeoutAt := r.stalledSince + m.GetStallTimeout()<<shift + s.Tip.Genesis.Period()/4
 	m.Clock.ScheduleAt(timeoutAt)
-	return m.Clock.HasReached(timeoutAt)
+	if !m.Clock.HasReached(timeoutAt) {
+		return false
+	}
+
+	if r.timeoutCounts == nil {
+		r.timeoutCounts = map[int]int{}
+	}
+	for member := range fenced.All() {
+		r.timeoutCounts[member]++
+	}
+	r.hasTimeoutFired = true
+	return true
 }
 
 // findRequested returns the highest restart that members of a weight that isEnough accepts have reached, or 0.
