@@ -8,7 +8,7 @@ test:
 
 # The exhaustive search of the voting rules, and every scripted attack.
 long:
-	go test ./internal/protocol/consensus ./internal/faulttest/sim ./internal/faulttest/adversary -timeout 30m -long
+	go test ./internal/protocol/consensus ./internal/protocol/signing ./internal/faulttest/sim ./internal/faulttest/adversary -timeout 30m -long
 
 # Every accuracy case of the feed. The recorded markets are replayed if MARKET_DATA exists.
 MARKET_DATA = ../shared/market-data

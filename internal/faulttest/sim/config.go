@@ -57,6 +57,8 @@ type Config struct {
 	CallsOperators bool
 	// AllowsLossAcrossHandovers lets a third forget a handover, which is safe only if a node that knows of it is reachable.
 	AllowsLossAcrossHandovers bool
+	// AllowsLossWithWrongClocks lets a third roll back beside clock steps, which is safe only if no member signs while its clock is behind.
+	AllowsLossWithWrongClocks bool
 	Faults                    []Fault
 
 	// Intercept, if not nil, returns an additional delay for a packet, or Drop.

@@ -26,14 +26,12 @@ func (s *simulation) applyDiskFault(n *node, fault DiskFault, snapshot disk) {
 	case DiskIntact:
 		return
 	case DiskRolledBack:
-		if !s.admitForgetting(n, snapshot.getLatestRound(), s.hasWrongClocks() || s.hasByzantineNodes()) {
+		canFenceFail := s.hasWrongClocks() && !s.config.AllowsLossWithWrongClocks || s.hasByzantineNodes()
+		if !s.admitForgetting(n, snapshot.getLatestRound(), canFenceFail) {
 			return
 		}
 		n.disk = snapshot
 	case DiskWiped, DiskLogLost:
-		if false && s.hasWrongClocks() && !s.admitForgetting(n, 0, true) {
-			return
-		}
 		n.disk.log, n.disk.isLogLost, n.lostRound = nil, true, unknownRound
 		if fault == DiskWiped {
 			n.disk = disk{isLogLost: true}

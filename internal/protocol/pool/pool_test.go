@@ -209,3 +209,29 @@ func TestCommitWithASecondSignatureDoesNotHideAConflict(t *testing.T) {
 	f.addEntries(t, pool, 0)
 	require.Equal(t, 1, conflictCount)
 }
+
+func TestInvalidEntryIsNotFirst(t *testing.T) {
+	f := newFixture(chaintest.Options{})
+	forged := f.Seal.Commits[0]
+	forged.Signature[0]++
+	_, isFirst, err := f.newCommitPool().Add(forged.Encode())
+	require.Error(t, err)
+	require.False(t, isFirst)
+}
+
+func TestTipWithoutHistoryGivesNoPriceBlock(t *testing.T) {
+	f := newFixture(chaintest.Options{})
+	f.tip.History = nil
+	pool := NewRevealPool(f.tip, f.Seal)
+	f.addEntries(t, pool, 0, 1, 2, 3, 4, 5, 6)
+	require.Nil(t, pool.BuildAll())
+	require.Nil(t, pool.FindTranscript(&f.round.Header))
+}
+
+func TestDescriptionSuppliesItsAttachedReveals(t *testing.T) {
+	f := newFixture(chaintest.Options{})
+	holder := NewRevealPool(f.tip, f.Seal)
+	f.addEntries(t, holder, 0, 1, 2, 3, 4, 5, 6)
+	description := holder.BuildAll().Describe(func(*Entry) bool { return true })
+	require.NotNil(t, NewRevealPool(f.tip, f.Seal).Resolve(&Candidate{Description: description}))
+}

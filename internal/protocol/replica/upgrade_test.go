@@ -1,109 +1,60 @@
 package replica_test
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/protocol/wire"
-	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/releasedlogs"
 )
 
-// The files hold each write of four members of a release, in order.
-//   - 0fe89c5: round 1. The seal has locks and a failed view, and member 3 is silent at the price height.
-//   - 9cdf2d5: round 1, which a complete block decides, and round 2, in which member 3 withholds its reveal
-//     and the finalize votes of view 0 are lost. journal/scripts/record-log-writes_test.go.txt has recorded it.
-var recordedReleases = []string{"0fe89c5", "9cdf2d5"}
-
-const recordedMemberCount = 4
-
-// readRecordedDisks returns the disks of all members after each write of release.
-func readRecordedDisks(t *testing.T, release string) (states [][recordedMemberCount]diskNode) {
-	content, err := os.ReadFile("testdata/log-writes-" + release + ".jsonl")
-	require.NoError(t, err)
-
-	var disks [recordedMemberCount]diskNode
-	for line := range bytes.Lines(content) {
-		var write struct {
-			Member        int
-			Round         []byte
-			IsReplacement bool `json:"is_replacement"`
-			Records       [][]byte
-		}
-		require.NoError(t, json.Unmarshal(line, &write))
-		disk := &disks[write.Member]
-		if write.Round != nil {
-			round, err := chain.DecodeRound(write.Round)
-			require.NoError(t, err)
-			disk.rounds = append(slices.Clip(disk.rounds), round)
-		}
-		if write.IsReplacement {
-			disk.log = nil
-		}
-		for _, encoded := range write.Records {
-			record := new(wire.Record)
-			require.NoError(t, proto.Unmarshal(encoded, record))
-			disk.log = append(slices.Clip(disk.log), record)
-		}
-		states = append(states, disks)
-	}
-	return states
-}
+type releasedDisks = [releasedlogs.MemberCount]releasedlogs.Disk
 
 // newUpgradedNetwork returns stopped members with disks, half a period after round 2 was due.
-func newUpgradedNetwork(t *testing.T, disks [recordedMemberCount]diskNode) *diskNetwork {
-	n := newStoppedNetwork(t, chaintest.NewFormat1Builder(recordedMemberCount, 1, 1000).Tip.Genesis)
+func newUpgradedNetwork(t *testing.T, disks releasedDisks) *diskNetwork {
+	n := newStoppedNetwork(t, releasedlogs.NewGenesis())
 	n.now.Wall = time.UnixMilli(n.genesis.SampleTimeMs(2)).Add(period / 2)
 	for _, disk := range disks {
-		disk.rounds, disk.log = slices.Clip(disk.rounds), slices.Clip(disk.log)
-		n.nodes = append(n.nodes, &disk)
+		n.nodes = append(n.nodes, &diskNode{rounds: disk.Rounds, log: disk.Log})
 	}
 	return n
 }
 
-// listCertifiableHashes returns the stored rounds of disks, and each price block for which a quorum has logged the votes
-// that the release stored as a certificate. That of round 1 is notarize in view 0 only in the file of 9cdf2d5.
-func listCertifiableHashes(disks [recordedMemberCount]diskNode, hasCompleteBlock bool) (hashes []chain.Hash) {
+// listCertifiableHashes returns the stored rounds of disks, and the blocks that the logged votes can certify.
+func listCertifiableHashes(disks releasedDisks) (stored, logged []chain.Hash) {
+	const quorumCount = 3
 	voteCounts := map[chain.Vote]int{}
 	for _, disk := range disks {
-		for _, round := range disk.rounds {
-			hashes = append(hashes, round.Header.Hash())
+		for _, round := range disk.Rounds {
+			stored = append(stored, round.Header.Hash())
 		}
-		for _, record := range disk.log {
-			vote, isVote := record.GetVote().Parse()
-			isFastVote := hasCompleteBlock && record.GetHeight() == 2 && vote.Kind == chain.Notarize && vote.View == 0
-			if isVote && !wire.IsSealHeight(record.GetHeight()) && (vote.Kind == chain.Finalize || isFastVote) {
-				if voteCounts[vote]++; voteCounts[vote] == 3 {
-					hashes = append(hashes, vote.BlockHash)
-				}
+		for _, vote := range disk.ListDecisiveVotes() {
+			if voteCounts[vote]++; voteCounts[vote] == quorumCount {
+				logged = append(logged, vote.BlockHash)
 			}
 		}
 	}
-	return hashes
+	return stored, logged
 }
 
 // All members stop after one of the writes, and all or a bare quorum start on today's code. The absent one returns later.
 func TestUpgradeAfterEachWriteKeepsEveryCertifiableRound(t *testing.T) {
-	for _, release := range recordedReleases {
+	for _, release := range releasedlogs.Releases {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			unstoredCount := 0
-			for index, disks := range readRecordedDisks(t, release) {
-				hashes := listCertifiableHashes(disks, release == "9cdf2d5")
-				for _, absent := range []int{-1, index % recordedMemberCount} {
+			for index, disks := range releasedlogs.ReadDisks(t, release) {
+				stored, logged := listCertifiableHashes(disks)
+				for _, absent := range []int{-1, index % releasedlogs.MemberCount} {
 					t.Run(fmt.Sprintf("write %d without member %d", index, absent), func(t *testing.T) {
-						requireUpgrade(t, newUpgradedNetwork(t, disks), absent, hashes)
+						requireUpgrade(t, newUpgradedNetwork(t, disks), absent, slices.Concat(stored, logged))
 					})
 				}
-				if len(hashes) > len(disks[0].rounds)+len(disks[1].rounds)+len(disks[2].rounds)+len(disks[3].rounds) {
+				if len(logged) > 0 && !slices.Contains(stored, logged[0]) {
 					unstoredCount++
 				}
 			}
@@ -139,13 +90,13 @@ func requireUpgrade(t *testing.T, n *diskNetwork, absent int, hashes []chain.Has
 
 // The first start replaces the log of format 1, so a second one has only the new records.
 func TestMigratedBallotSurvivesAnotherStart(t *testing.T) {
-	for _, disks := range readRecordedDisks(t, "9cdf2d5") {
+	for _, disks := range releasedlogs.ReadDisks(t, "9cdf2d5") {
 		n := newUpgradedNetwork(t, disks)
 		for id := range n.nodes {
 			n.startNodes(id)
 			n.runStep(linkDelay)
 			n.stopNodes(id)
 		}
-		requireUpgrade(t, n, -1, listCertifiableHashes(disks, true))
+		requireUpgrade(t, n, -1, slices.Concat(listCertifiableHashes(disks)))
 	}
 }

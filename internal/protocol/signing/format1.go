@@ -29,13 +29,16 @@ func (s *State) migrateFormat1Log(records []*wire.Record) {
 
 	old := format1Round{tip: s.tip.ContinueFormat1(), verifier: s.config.Verifier}
 	for _, record := range records {
-		if record.GetHeight() == l.height {
+		switch record.GetHeight() {
+		case l.height:
 			old.sealRecords = append(old.sealRecords, record)
-		} else if record.GetHeight() > l.height {
+		case l.height + 1:
 			old.priceRecords = append(old.priceRecords, record)
 		}
-		l.isClosed = l.isClosed || record.GetHeight() >= l.height && record.GetVote() != nil
 	}
+	l.isClosed = slices.ContainsFunc(slices.Concat(old.sealRecords, old.priceRecords), func(record *wire.Record) bool {
+		return record.GetVote() != nil
+	})
 
 	ballots, ok := old.listBallots()
 	if !ok {

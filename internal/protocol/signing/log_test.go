@@ -8,6 +8,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // newVotedFixture has frozen the commits of members 1 to 3, and cast notarize for them.
@@ -88,4 +89,26 @@ func TestCommitOfAnotherKeyIsNoOwnEntry(t *testing.T) {
 	f.syncLog()
 	f.disk[0].GetStart().PublicKey = nil
 	require.Nil(t, startNode(1, f.disk, false).GetOwnEntry())
+}
+
+func TestBlockRecordHasOnlyTheEntriesThatTheFrozenSetLacks(t *testing.T) {
+	f := newVotedFixture()
+	f.commitReport(1)
+	second := f.tip.SignCommit(chaintest.NewKey(1), 1, &chain.Reveal{Member: 1, Report: chain.NewReport(1)})
+	own, _ := chain.DecodeCommit(f.GetOwnEntry())
+	seal, err := f.tip.BuildSeal(append([]chain.Commit{*own, *second}, f.others.Seal.Commits[2:]...))
+	require.NoError(t, err)
+	hash, entries := seal.Hash(), [][]byte{own.Encode(), second.Encode()}
+	require.NotNil(t, resolveLoggedBlock(f.Pool, f.tip.Committee, &wire.Block{Hash: hash[:], Members: chain.Bitmap{0b1111}, Entries: entries}))
+
+	f.certify(chain.Notarize, hash)
+	index := slices.IndexFunc(f.disk, func(record *wire.Record) bool { return record.GetBlock() != nil })
+	require.Equal(t, entries, f.disk[index].GetBlock().GetEntries())
+}
+
+func TestHeightSignsNothingAfterTheNextHasStarted(t *testing.T) {
+	f := newFixture()
+	previous := f.Height
+	f.storeRound(f.round)
+	require.False(t, previous.Agreement.Nullify())
 }

@@ -137,8 +137,7 @@ func (s *State) EnterRestart(incarnation uint64, effects restart.Effects) *resta
 
 // IsRestarting reports whether this process votes in the restart that its member has entered.
 func (s *State) IsRestarting() bool {
-	entered := s.GetEnteredRestart()
-	return s.restart != nil && s.restart.Incarnation() == entered && entered > s.GetFence(s.tip.Committee)
+	return s.restart != nil && s.GetEnteredRestart() > s.GetFence(s.tip.Committee)
 }
 
 func (s *State) logBallot(ballot *restart.Ballot) {
