@@ -159,20 +159,23 @@ func TestLateProposalsOfAFaultyLeaderViolateNoInvariant(t *testing.T) {
 	require.NoError(t, err)
 	index := slices.IndexFunc(attack.Rules, func(rule Rule) bool { return slices.Contains(rule.Types, "proposal") })
 	attack.Rules[index].Fields, attack.Rules[index].Delay = nil, 301*time.Millisecond
-	config, err := attack.BuildConfig()
-	require.NoError(t, err)
-	proposalCount := 0
-	config.Intercept = func(packet sim.Packet) time.Duration {
-		if packet.Message.GetProposal() != nil && slices.Contains(attack.Faulty, packet.From) {
-			proposalCount++
-		}
-		return 0
-	}
 
-	result, err := sim.Run(config)
-	require.NoError(t, err)
-	require.Nil(t, result.Violation)
-	require.Positive(t, proposalCount)
+	// The seed draws the leaders, and an honest incumbent leads every later round.
+	proposalCount := 0
+	for attack.Seed = 0; proposalCount == 0; attack.Seed++ {
+		require.Less(t, attack.Seed, uint64(30), "no faulty member leads")
+		config, err := attack.BuildConfig()
+		require.NoError(t, err)
+		config.Intercept = func(packet sim.Packet) time.Duration {
+			if packet.Message.GetProposal() != nil && slices.Contains(attack.Faulty, packet.From) {
+				proposalCount++
+			}
+			return 0
+		}
+		result, err := sim.Run(config)
+		require.NoError(t, err)
+		require.Nil(t, result.Violation)
+	}
 }
 
 func TestAttackReplaysFromItsFile(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -297,4 +298,36 @@ func TestCorrectionBeforeTheFirstSignatureRaisesTheFence(t *testing.T) {
 	require.NoError(t, err)
 	require.NotNil(t, result.Violation)
 	require.Equal(t, sim.InvariantEquivocation, result.Violation.Invariant)
+}
+
+// The faulty members claim to be fenced, and request each round as a restart. After a handover, the newest status
+// of an honest member may still name the old committee. Clock offsets make the members tick at different times.
+func TestFaultyMembersCannotRestartTheRoundAfterAHandover(t *testing.T) {
+	for seed := range uint64(20) {
+		config := sim.NewConfig(7)
+		next := sim.NewCommittee(7, sim.ListNodes(0, 7))
+		next.PairCount++
+		config.Seed, config.EpochRounds, config.Rounds, config.MaxClockOffset = seed, 1, 6, time.Second
+		config.Committees = append(config.Committees, next)
+		config.Faults = []sim.Fault{{Nodes: sim.ListNodes(0, 7), Effect: sim.Approve{Committee: 1}}}
+		config.Byzantine, config.Plan = []int{5, 6}, byzantine.Plan{Behaviors: []byzantine.Behavior{byzantine.LieClock}}
+		result := runAttack(t, &config)
+		require.True(t, result.FindRound(3).Round.Header.IsHandover())
+		require.Zero(t, result.Events["restart"], "seed %d", seed)
+	}
+}
+
+// Node 3 jumps to a round that a restart then drops. The base lies in its gap.
+func TestNodeThatHasJumpedOntoADroppedBranchRejoins(t *testing.T) {
+	for name, config := range map[string]sim.Config{"one committee": sim.NewConfig(4), "across a handover": newPairChange()} {
+		t.Run(name, func(t *testing.T) {
+			config.MinJumpRounds, config.Rounds = 2, 12
+			absence := sim.Fault{At: 5 * period / 2, Duration: 5*period - time.Second, Nodes: []int{3}, Effect: sim.Crash{}}
+			config.Faults = append(append(config.Faults, absence), newTruncation(11*period/2)...)
+			result := runAttack(t, &config)
+			require.Positive(t, result.JumpCount)
+			require.Equal(t, 1, result.TruncationCount)
+			require.True(t, result.FindRound(config.Rounds).Round.Header.Counted.Has(3))
+		})
+	}
 }

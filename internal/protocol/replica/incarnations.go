@@ -207,45 +207,51 @@ func (r *Replica) adoptBase(decision *restart.Ballot) bool {
 	return true
 }
 
-// leaveDroppedBranch truncates the incarnations that a restart on base has dropped. Sync then fetches the rounds up to base.
+// leaveDroppedBranch truncates the rounds that a restart on base has dropped. Sync then fetches the rounds up to base.
 func (r *Replica) leaveDroppedBranch(base *chain.Header) bool {
-	if r.tip.Incarnation <= base.Incarnation || base.Height == 0 {
+	if r.tip.Incarnation <= base.Incarnation && r.tip.Header.Height < base.Height || base.Height == 0 {
 		return false
 	}
-	for height := min(r.tip.Header.Height, base.Height-heightsPerRound); ; height -= heightsPerRound {
+	// No peer can fill the gap below a dropped round, so the tip returns to before that jump, and its handovers.
+	hasGap := false
+	for height := min(r.tip.Header.Height, base.Height-heightsPerRound); height >= r.config.CheckpointHeight; height -= heightsPerRound {
 		stored := r.readRound(height)
-		if stored == nil {
+		hasGap = hasGap || stored == nil
+		if stored == nil || stored.Header.Incarnation > base.Incarnation || !stored.IsCertified() && !stored.Header.IsHandover() {
+			continue
+		}
+		if !hasGap && stored.Header.NextCommitteeHash != r.tip.Committee.Hash() || !r.truncateChain(stored) {
 			return false
 		}
-		if stored.Header.Incarnation <= base.Incarnation && (stored.IsCertified() || stored.Header.IsHandover()) {
-			isRewound := r.rewindTip(height, stored.Header.Hash())
-			if isRewound {
-				r.tip.Incarnation = stored.Header.Incarnation
-				r.enterInstance(nil)
-			}
-			return isRewound
-		}
+		r.tip.Incarnation = stored.Header.Incarnation
+		r.enterInstance(nil)
+		return true
 	}
+	return false
 }
 
 // rewindTip makes the stored round of height the tip if it has hash, and reports that. It never undoes a handover.
 func (r *Replica) rewindTip(height uint64, hash chain.Hash) bool {
 	stored := r.readRound(height)
-	if stored == nil || stored.Header.Hash() != hash || stored.Header.NextCommitteeHash != r.tip.Committee.Hash() {
-		return false
-	}
-	if height == r.tip.Header.Height {
-		return true
-	}
+	return stored != nil && stored.Header.Hash() == hash && stored.Header.NextCommitteeHash == r.tip.Committee.Hash() && r.truncateChain(stored)
+}
 
-	if height == 0 {
+// truncateChain makes stored the tip, unless one of its committees is unreadable.
+func (r *Replica) truncateChain(stored *chain.Round) bool {
+	height := stored.Header.Height
+	switch height {
+	case r.tip.Header.Height:
+		return true
+	case 0:
+		r.keepDocument(r.config.Genesis.Committee)
 		r.tip, r.tipRound = r.config.Genesis.Tip(), nil
-	} else {
-		committee, err := r.loadDocument(stored.Header.CommitteeHash)
-		if err != nil {
+	default:
+		committee, committeeErr := r.loadDocument(stored.Header.CommitteeHash)
+		next, nextErr := r.loadDocument(stored.Header.NextCommitteeHash)
+		if errors.Join(committeeErr, nextErr) != nil {
 			return false
 		}
-		r.tip, r.tipRound = chain.NewTip(r.config.Genesis, stored, committee, r.tip.Committee), stored
+		r.tip, r.tipRound = chain.NewTip(r.config.Genesis, stored, committee, next), stored
 	}
 	r.storedHeight = height
 	r.output.Truncation = &Truncation{Height: height}

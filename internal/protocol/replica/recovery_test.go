@@ -322,3 +322,20 @@ func TestCopyOfAPartitionedMemberSignsNoConflictingCommit(t *testing.T) {
 	n.runFor(period)
 	require.NoError(t, n.findEquivocation())
 }
+
+// Only the logs of members 0 to 2 hold a restart on round 1. They lose that round, and fetch it from member 3, which has missed the restart.
+func TestLoggedRestartAppliesOnceItsBaseIsFetchedAgain(t *testing.T) {
+	n := newDiskNetwork(t, 4)
+	n.stopNodes(0, 1, 2, 3)
+	n.runFor(period)
+	n.startNodes(0, 1, 2)
+	n.runIntoRound(0)
+	require.EqualValues(t, 3, n.nodes[2].machine.Status().Incarnation)
+
+	n.stopNodes(0, 1, 2)
+	for _, node := range n.nodes[:3] {
+		node.rounds = nil
+	}
+	n.startNodes(0, 1, 2, 3)
+	n.requireHeight(4, period+time.Second)
+}

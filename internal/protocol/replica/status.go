@@ -51,7 +51,8 @@ func (r *Replica) announceStatus() {
 // hasSigningStatusChanged ignores the rise of the lowest restart with each round, which the next tick announces.
 func (r *Replica) hasSigningStatusChanged() bool {
 	announced, current := r.announced.GetSigning(), r.newSigningStatus()
-	return announced.GetFence() != current.GetFence() || announced.GetPendingFence() != current.GetPendingFence() ||
+	return announced.GetCommitteeTag() != current.GetCommitteeTag() ||
+		announced.GetFence() != current.GetFence() || announced.GetPendingFence() != current.GetPendingFence() ||
 		announced.GetIsFenced() != current.GetIsFenced() || announced.GetMayLackRounds() != current.GetMayLackRounds() ||
 		announced.GetRequestedRestart() != current.GetRequestedRestart() ||
 		announced.GetEnteredRestart() != current.GetEnteredRestart() || announced.GetIsRestarting() != current.GetIsRestarting()

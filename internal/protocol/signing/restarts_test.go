@@ -159,14 +159,13 @@ func TestOnlyTheLogHoldsARestartOnACertifiedBase(t *testing.T) {
 	stored.Incarnation = 0
 	config := f.state.config
 	config.Records = f.disk
-	require.Zero(t, NewState(config, stored.Genesis.Tip()).RestoreIncarnation(), "its base is lost")
-
 	state := NewState(config, stored)
 	state.EnterSealHeight(stored, nil, chain.NewBitmap(memberCount), f)
 	require.Equal(t, RefusalBehindLog, state.GetRefusal(), "in the earlier incarnation")
 	require.Zero(t, state.GetTipBallot().Incarnation)
 
-	stored.Incarnation = state.RestoreIncarnation()
+	require.Zero(t, state.FindLoggedIncarnation(stored.Genesis.Header()))
+	stored.Incarnation = state.FindLoggedIncarnation(stored.Header)
 	state.EnterSealHeight(stored, nil, chain.NewBitmap(memberCount), f)
 	require.Equal(t, NoRefusal, state.GetRefusal())
 	require.Equal(t, restart.Rank{Incarnation: 3, Level: restart.LevelDecided}, state.GetTipBallot().Rank)

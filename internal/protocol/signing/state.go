@@ -58,7 +58,7 @@ type State struct {
 }
 
 // NewState loads the log of a node whose stored rounds end at tip. It needs EnterSealHeight before any other call
-// but RestoreIncarnation.
+// but FindLoggedIncarnation.
 func NewState(config Config, tip chain.Tip) *State {
 	records := config.Records
 	config.Records = nil
@@ -77,12 +77,12 @@ func NewState(config Config, tip chain.Tip) *State {
 	return s
 }
 
-// RestoreIncarnation returns the incarnation of the round after the stored ones. Only the log holds a restart on a certified base.
-func (s *State) RestoreIncarnation() uint64 {
-	if s.log.parentHash == s.tip.Header.Hash() {
-		return max(s.tip.Incarnation, s.log.incarnation)
+// FindLoggedIncarnation returns the incarnation of the log if that follows parent, or 0. Only the log holds a restart on a certified base.
+func (s *State) FindLoggedIncarnation(parent *chain.Header) uint64 {
+	if s.log.parentHash != parent.Hash() {
+		return 0
 	}
-	return s.tip.Incarnation
+	return s.log.incarnation
 }
 
 // EnterSealHeight starts the round that follows tip, drops the log of earlier instances, and replays that of this height.

@@ -62,12 +62,13 @@ func (s Situation) isFenced(member int, status *wire.SigningStatus) bool {
 }
 
 // ClassifyMembers divides the connected members, with this one, by whether they may sign in the open instance.
+// A status of another committee is only late after a handover, so its member counts as a signer.
 func (s Situation) ClassifyMembers() (signers, fenced chain.Bitmap) {
 	signers, fenced = s.Members.NewBitmap(), s.Members.NewBitmap()
 	for member := range s.Members.Peers {
 		switch status := s.getStatus(member); {
-		case status == nil:
-		case s.isFenced(member, status):
+		case status == nil && !s.Members.Peers[member].IsConnected:
+		case status != nil && s.isFenced(member, status):
 			fenced.Set(member)
 		default:
 			signers.Set(member)
@@ -219,11 +220,21 @@ func (r *Requester) hasTimedOut(s Situation, clock Clock, fenced chain.Bitmap) b
 		return true
 	}
 
-	if fenced.Count() == 0 {
-		fenced = m.NewBitmap(m.Self)
+	// A restart helps only the members that can enter it. In a restart the own member is one, in case the others have left.
+	waiting, dueRound := m.NewBitmap(), clock.GetDueRound(0)
+	for member := range fenced.All() {
+		if lowest := s.getStatus(member).GetMinRestart(); lowest != 0 && lowest <= dueRound {
+			waiting.Set(member)
+		}
+	}
+	if waiting.Count() == 0 {
+		if s.Own.GetEnteredRestart() == 0 {
+			return false
+		}
+		waiting.Set(m.Self)
 	}
 	shift := maxTimeoutShift
-	for member := range fenced.All() {
+	for member := range waiting.All() {
 		shift = min(shift, r.timeoutCounts[member])
 	}
 	// A seal can wait a quarter period for the commits of slow members.
@@ -236,7 +247,7 @@ func (r *Requester) hasTimedOut(s Situation, clock Clock, fenced chain.Bitmap) b
 	if r.timeoutCounts == nil {
 		r.timeoutCounts = map[int]int{}
 	}
-	for member := range fenced.All() {
+	for member := range waiting.All() {
 		r.timeoutCounts[member]++
 	}
 	r.hasTimeoutFired = true
