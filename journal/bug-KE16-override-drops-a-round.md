@@ -1,8 +1,10 @@
 # KE16: an override can drop a certified round
 
-- **State:** partly fixed. An override still forks the chain if a later round is held only by nodes or clients that it cannot ask.
+- **State:** fixed. The override is deleted. A round that no reachable node holds becomes `unknown`, and its holder keeps it as an orphan and rejoins.
 - **Found by:** a review of the journal and the manual (a model)
-- **Test:** `TestLaterRoundOfAPeerRefusesTheOverride` (`internal/protocol/replica`), `TestOverrideIsRefusedUnlessEveryURLAnswersWithoutALaterRound` (`internal/node`), `TestOverrideIsRefusedWhileAURLIsWritingALaterRound` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`), `TestKnownOverrideDropsARoundThatNoReachableNodeHolds` (`internal/protocol/replica`)
+- **Test:** `TestHolderOfDroppedRoundsTruncatesAndRejoins`, `TestMemberThatReturnsAroundAnAcceptedLossNeitherForksNorHalts` (`internal/faulttest/sim`)
+
+The notes below predate [the fence and restarts](restarts.md).
 
 **How it showed.** `TestOverrideReplacesALostNewestRound` followed the manual, and forked from a running gateway.
 

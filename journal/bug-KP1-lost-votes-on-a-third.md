@@ -1,8 +1,10 @@
 # KP1: lost votes on a third of the weight halt the chain
 
-- **State:** no fix possible. If a third of the weight loses its vote log, the network waits until operators override.
+- **State:** assumption. If the quorum needs members that have lost their logs, it waits for `oracle accept-data-loss`. That can drop a round that no reachable node holds, and cannot give one two values.
 - **Found by:** a review of the journal and the manual (a model)
-- **Test:** `TestKnownLostLogsOnAThirdHaltTheChain` (`internal/protocol/replica`), `TestRoundsStoredWithoutTheLogRepeatTheCount` (`internal/protocol/recovery`)
+- **Test:** `TestLostLogsOfAThirdHaltTheChainUntilOperatorsAccept`, `TestMemberThatReturnsAroundAnAcceptedLossNeitherForksNorHalts` (`internal/faulttest/sim`)
+
+The notes below predate [the fence and restarts](restarts.md).
 
 **How it showed.** In the check of 3d5831f, the chain stopped for good after round 115.
 

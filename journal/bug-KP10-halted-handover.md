@@ -1,8 +1,10 @@
 # KP10: a handover halts if the new quorum stops before its first round
 
-- **State:** open: no fix is possible after the handover, and the attempt before it failed. If a third of the new committee stops between approval and activation, the chain halts until it returns, and permanently if its keys are lost.
+- **State:** assumption. The handover round drops a change whose quorum is not following. If a third of the new committee stops after that approval, or silently within a period and 5 s before it, the chain halts until it returns.
 - **Found by:** a review of the documented limits (by a model)
-- **Test:** `TestKnownHandoverToAStoppedQuorumHalts` (`internal/faulttest/sim`)
+- **Test:** `TestChangeToAStoppedQuorumIsDropped` (`internal/faulttest/sim`), `TestWeightsOfARoundAreThoseOfItsOwnCommittee` (`internal/protocol/replica`)
+
+The notes below predate [the fence and restarts](restarts.md).
 
 **Symptom.** In the simulator, half of the next committee crashes, and no round follows the handover in round 4 of 20.
 

@@ -1,8 +1,10 @@
 # KP3: an old copy of the vote log looks intact
 
-- **State:** partly fixed. Old logs on a third of the weight can still fork the chain if the whole home is put back from a disk snapshot, or in place, or if the old host is started again after a move. Copies of cleanly stopped nodes fork it only if no member known to the copy has the later rounds, or if their operators falsely declare a move.
+- **State:** fixed. Every start is fenced, so old logs on any share of the weight can truncate history and cannot give a round two values, within the assumptions of `docs/protocol.md`.
 - **Found by:** a review of the journal and the manual (a model)
-- **Test:** `TestOldLogsOnEveryValidatorDoNotVote` (`test`), `TestCopyOfAnOpenLogIsLost` (`internal/store/wal`), `TestSnapshotOfTheDataDirectoryIsLost` (`internal/home`), `TestOldLogsOnAQuorumWaitForTheIntactMember` (`internal/protocol/replica`), `TestRestoredRoundsRevealAnOldLog` (`internal/protocol/replica`), `TestCopiedLogsOfAllMembersNeedNoOverride` (`internal/protocol/replica`), `TestOldLogsOnAQuorumWaitForTheIntactMemberWithoutATimeout`, `TestUndeclaredHostMovesResumeWithoutAnOverride`, `TestKnownOldLogsThatLookCurrentForkTheChain` (`internal/protocol/replica`), `TestOnlyAnUndeclaredCopyIsAPossibleBackup` (`internal/store/wal`)
+- **Test:** `TestSnapshotsOfAnyShareGiveOneValuePerRound`, `TestFixedSeeds` (`internal/faulttest/sim`)
+
+The notes below predate [the fence and restarts](restarts.md).
 
 **How it showed.** A quorum that started from old disks answered each other, and certified a second chain before an intact member connected.
 

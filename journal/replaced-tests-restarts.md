@@ -1,13 +1,34 @@
 # Tests replaced with the recovery handshake
 
-`TestFixedSeeds` (`internal/faulttest/sim`) draws lost logs, wiped disks and rollbacks on any share of the weight, beside pauses, partitions and handovers. It then restores rounds, accepts the loss and requires progress.
+Tests are in `internal/faulttest/sim`, unless a package is named. `TestFixedSeeds` also draws lost logs, wiped disks and rollbacks on any share of the weight, beside pauses, partitions and handovers.
+
+## Deleted with their mechanism
 
 | Deleted | Its fault is now in |
 |---|---|
-| `replica/override*_test.go`, `replica/confirmation*_test.go` | `TestFixedSeeds`, at random steps only. The scripted schedules are not ported yet |
-| Package `recovery`, `signing/answers_test.go`, `consensus/lostvotes_test.go`, `TestOnlyAnUnloggedVoteWithTheOwnSignatureProvesALoss` | `TestFixedSeeds`, `TestNodeThatMayNotVoteNeitherCommitsNorFreezes`. The log of another key has no test yet |
-| `TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit` | `TestCopyOfAPartitionedMemberSignsNoConflictingCommit` |
+| `replica/override_test.go`, `override_return_test.go` and `confirmation*_test.go`: a paused or partitioned member returns around an accepted loss | `TestMemberThatReturnsAroundAnAcceptedLossNeitherForksNorHalts`, `TestLostLogsOfAThirdHaltTheChainUntilOperatorsAccept` |
+| The old logs and host moves of those files | `TestSnapshotsOfAnyShareGiveOneValuePerRound`, `TestHolderOfDroppedRoundsTruncatesAndRejoins`, `TestPowerLossResumesWithTheFirstDueRound` |
+| `replica/override_handover_test.go` | `TestLossAroundAHandoverEndsWithTheNewCommittee`, `TestRollbackAcrossAHandoverKeepsItIfOneHolderIsReachable` |
+| Package `recovery`, `signing/answers_test.go`, `consensus/lostvotes_test.go`, and the tests of answers, adoption and proven losses in `replica` | `fence_test.go` in `restart` and `signing`; `TestMemberWithARolledBackDiskAdoptsItsOwnVotes` (`replica`) |
+| `TestRepeatedConflictDoesNotExcludeAPardonedMemberAgain` | `TestRepeatedConflictIsReportedOnce` (`consensus`) |
+| `TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit` | `TestCopyOfAPartitionedMemberSignsNoConflictingCommit` (`replica`) |
 | `TestKnownHandoverToAStoppedQuorumHalts` | `TestChangeToAStoppedQuorumIsDropped` |
-| `TestRecoveryResponsesCauseFewPairings` | `TestForgedRestartsCauseFewPairings` |
-| `TestKnownUpgradeWithRewrittenKeyFilesHaltsBesideASilentMember` | Crashes in `TestFixedSeeds`. The protocol no longer sees file times |
-| `TestCommitForARoundThatTheTipHasReachedIsDropped` | No test yet. The migration drops every commit of format 1 |
+| `TestRecoveryResponsesCauseFewPairings`, `TestRecoveryRequestIsRepeatedWhileHeightsAdvance` | `TestForgedRestartsCauseFewPairings`, `TestFenceRequestIsRepeatedWhileHeightsAdvance` (`replica`) |
+| `TestKnownUpgradeWithRewrittenKeyFilesHaltsBesideASilentMember`, `TestLogsOfTheReleasedVersionReplayInMidRound`, `TestCommitForARoundThatTheTipHasReachedIsDropped` | `TestUpgradeAfterEachWriteKeepsEveryCertifiableRound` (`replica`), on the logs of two releases |
+
+## Changed by the fence
+
+A new process signs nothing in a round that was ticked before it was answered. These tests required such a signature, so their limits for a crash are weaker. [restarts.md](restarts.md) has the decision.
+
+| Test | Required | Requires |
+|---|---|---|
+| `TestReturningMemberJoinsTheCommitsOfAStalledRound`, `TestPulseAfterTheOwnCommitDoesNotStopTheTicks` | The stalled round within 5 s of a start | That after a pause. After a start, the next due round on time (`TestRestartedMemberEndsAStallWithTheNextDueRound`) |
+| `TestFaultyMembersCannotKeepARestartedMemberPassive`, now `...AReturningMemberPassive` | Round 5 within 7 s | That after a partition or an early start, and otherwise round 6 |
+| `TestRestartWithAFastClockSkipsNoRound` | No lost round | None skipped. None unknown if the start is answered before the tick and the others are older than a horizon; otherwise 1, or up to 6 in the first 30 s |
+| `TestNeededMemberCatchesUp600RoundsWithinAPeriod`, `TestFaultyMembersCannotStarveTheCatchUpOfANeededMember` | The round of the start within a period | The catch-up within a period, and the next round on time |
+| `TestPowerLossOfEveryNodeAtEachStep`, `...OfAHandover` (`replica`) | The interrupted round | That if the logs can certify it, and the next round on time |
+| `TestRestartKeepsTheFrozenSet`, now `TestRestartedMemberVotesForNoSmallerSet` (`replica`) | The same announcement | No other vote |
+| `TestRestartedMemberRevealsTheReportThatItCommittedTo` (`replica`) | The reveal and the votes of a needed member | The reveal, which the price needs |
+| `TestMemberThatLostItsLogDoesNotVoteAtExactlyTwoHeights`, now `...MissesOnlyARoundThatIsTicked` (`replica`) | One round without a vote | That only if the round is ticked |
+
+Two handover tests of `replica` now stop the new members after the second approval, because an earlier stop drops the change.

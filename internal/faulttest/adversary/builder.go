@@ -97,7 +97,9 @@ func (b *builder) isReplacedInOneof(f *field) bool {
 		if slices.Contains(ancestry, f.FieldDescriptor) {
 			return false
 		}
-		isReplaced = isReplaced || slices.ContainsFunc(ancestry, func(other protoreflect.FieldDescriptor) bool { return other.ContainingOneof() == oneof })
+		isReplaced = isReplaced || slices.ContainsFunc(ancestry, func(other protoreflect.FieldDescriptor) bool {
+			return other.ContainingOneof() == oneof
+		})
 	}
 	return isReplaced
 }

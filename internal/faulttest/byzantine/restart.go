@@ -93,7 +93,8 @@ func (m *machine) nameIncarnation(originals []replica.Envelope) {
 	for index, envelope := range m.outbox {
 		message := envelope.Message
 		isOriginal := func(original replica.Envelope) bool { return original.Message == message }
-		if incarnation := m.current.tip.Incarnation; message.Incarnation == 0 && incarnation != 0 && !slices.ContainsFunc(originals, isOriginal) {
+		if incarnation := m.current.tip.Incarnation; message.Incarnation == 0 && incarnation != 0 &&
+			!slices.ContainsFunc(originals, isOriginal) {
 			m.outbox[index].Message = &wire.Message{Height: message.Height, Incarnation: incarnation, Body: message.Body}
 		}
 	}

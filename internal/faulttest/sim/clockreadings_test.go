@@ -73,7 +73,8 @@ func runClockStep(t *testing.T, testPeriod time.Duration, round uint64, faults .
 	config.Period = testPeriod
 	config.Rounds = round + 10
 	config.Liveness = sim.LivenessNone
-	config.Faults = []sim.Fault{{At: config.GetSampleTime(round) + testPeriod/2, Nodes: []int{0}, Effect: sim.ClockStep{Min: skew, Max: skew}}}
+	config.Faults = []sim.Fault{{At: config.GetSampleTime(round) + testPeriod/2, Nodes: []int{0},
+		Effect: sim.ClockStep{Min: skew, Max: skew}}}
 	config.Faults = append(config.Faults, faults...)
 	s.isDelivered = func(int, int, *wire.Message) bool { return false }
 	s.observeMessage = func(from int, message *wire.Message) {

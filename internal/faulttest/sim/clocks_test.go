@@ -33,7 +33,8 @@ func TestOldSampleIsNotPublishedWithAFreshTimestamp(t *testing.T) {
 		s.Schedule(healAt-time.Second, func() {
 			require.NotNil(t, honestCommit)
 			for _, node := range s.faulty {
-				reveal := &chain.Reveal{Member: node, Salt: chain.Salt{byte(node)}, Report: chain.NewExactReport([]chain.Price{chain.MinPrice, chain.MinPrice}),
+				reveal := &chain.Reveal{Member: node, Salt: chain.Salt{byte(node)},
+					Report:      chain.NewExactReport([]chain.Price{chain.MinPrice, chain.MinPrice}),
 					SampledAtMs: s.Result().Genesis.GenesisTimeMs + healAt.Milliseconds()}
 				commit := s.FindTip(sealHeight).SignCommit(s.GetSigner(node), round, reveal)
 				s.sendToHonest(node, honestCommit, newEntryMessage(sealHeight, commit.Encode()),

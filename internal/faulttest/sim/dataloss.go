@@ -62,7 +62,8 @@ func (s *simulation) admitForgetting(n *node, keptRound uint64, canFenceFail boo
 		return other == n || other.isByzantine || other.forgottenRound != 0 && other.disk.getLatestRound() <= other.forgottenRound
 	}
 	crossesHandover := !s.config.AllowsLossAcrossHandovers && s.mayHaveHandoverAbove(keptRound)
-	if (canFenceFail || crossesHandover) && !s.isWithinBudget(func(other *node) bool { return isForgetful(other) || s.isStoppedForever(other.id) }) {
+	isFaulty := func(other *node) bool { return isForgetful(other) || s.isStoppedForever(other.id) }
+	if (canFenceFail || crossesHandover) && !s.isWithinBudget(isFaulty) {
 		return false
 	}
 
@@ -79,7 +80,8 @@ func (s *simulation) admitForgetting(n *node, keptRound uint64, canFenceFail boo
 		s.markForgotten(state.seal)
 		s.markForgotten(state)
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(s.restarts), func(a, b restartKey) int { return cmp.Compare(a.incarnation, b.incarnation) }) {
+	for _, key := range slices.SortedFunc(maps.Keys(s.restarts),
+		func(a, b restartKey) int { return cmp.Compare(a.incarnation, b.incarnation) }) {
 		s.markForgotten(s.restarts[key])
 	}
 	return true

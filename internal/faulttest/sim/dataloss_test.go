@@ -84,7 +84,8 @@ func TestFaultyMembersCannotDelayARestartBeyondItsRound(t *testing.T) {
 			config.Seed, config.Byzantine = seed, sim.ListNodes(0, faultyCount)
 			config.Plan = byzantine.Plan{Behaviors: []byzantine.Behavior{behavior}}
 			crash := sim.Crash{Trigger: sim.Trigger{After: sim.ClassNotarize, Height: 4, IsShared: seed%2 == 0}, Step: sim.StepMessages}
-			config.Faults = []sim.Fault{{At: 3 * period / 2, Duration: 10 * time.Second, Nodes: sim.ListNodes(0, memberCount), Effect: crash}}
+			config.Faults = []sim.Fault{{At: 3 * period / 2, Duration: 10 * time.Second, Nodes: sim.ListNodes(0, memberCount),
+				Effect: crash}}
 			resumed := runAttack(t, &config).FindRound(3)
 			require.NotNil(t, resumed, "%s, seed %d", behavior, seed)
 			require.GreaterOrEqual(t, resumed.Round.Header.Counted.Count(), memberCount-faultyCount, "%s, seed %d", behavior, seed)

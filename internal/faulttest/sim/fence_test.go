@@ -56,7 +56,8 @@ func TestPowerLossResumesWithTheFirstDueRound(t *testing.T) {
 			t.Run(fmt.Sprintf("period %v phase %v", testPeriod, phase), func(t *testing.T) {
 				config, round := newTimedConfig(memberCount, testPeriod, 10)
 				lostAt, downtime := config.GetSampleTime(round)+phase, testPeriod*time.Duration(1+index%7)/3
-				config.Faults = []sim.Fault{{At: lostAt, Duration: downtime, Nodes: sim.ListNodes(0, memberCount), Effect: sim.Crash{IsSilent: true}}}
+				config.Faults = []sim.Fault{{At: lostAt, Duration: downtime, Nodes: sim.ListNodes(0, memberCount),
+					Effect: sim.Crash{IsSilent: true}}}
 				result := runAttack(t, &config)
 				requireRoundsFrom(t, &config, result, lostAt+downtime+connectTime+lead, memberCount)
 				require.Empty(t, result.Orphans)
@@ -98,7 +99,8 @@ func TestRollingRestartLosesNoRound(t *testing.T) {
 					config, round := newTimedConfig(memberCount, testPeriod, uint64(memberCount)*roundsPerMember+1)
 					for member := range memberCount {
 						at := config.GetSampleTime(round+uint64(member)*roundsPerMember) + phases[(seed*memberCount+member)%len(phases)]
-						config.Faults = append(config.Faults, sim.Fault{At: at, Duration: downtime, Nodes: []int{member}, Effect: sim.Crash{}})
+						config.Faults = append(config.Faults,
+							sim.Fault{At: at, Duration: downtime, Nodes: []int{member}, Effect: sim.Crash{}})
 					}
 					result := runAttack(t, &config)
 					requireEveryRound(t, result)
@@ -286,7 +288,8 @@ func TestCorrectionBeforeTheFirstSignatureRaisesTheFence(t *testing.T) {
 	config.Faults = []sim.Fault{
 		{At: 3 * period / 2, Duration: time.Second, Nodes: everyone,
 			Effect: sim.Crash{Trigger: sim.Trigger{Delay: period/2 + 2*time.Second}, Disk: sim.DiskRolledBack}},
-		{At: 2*period + 2500*time.Millisecond, Duration: 5 * time.Second, Nodes: everyone, Effect: sim.ClockStep{Min: -20 * time.Second, Max: -20 * time.Second}},
+		{At: 2*period + 2500*time.Millisecond, Duration: 5 * time.Second, Nodes: everyone,
+			Effect: sim.ClockStep{Min: -20 * time.Second, Max: -20 * time.Second}},
 	}
 	result := runAttack(t, &config)
 	require.Len(t, result.Orphans, 1)

@@ -45,7 +45,8 @@ func (d *disk) ProveHistory(treeSize, index uint64) (chain.HistoryProof, error) 
 		return found, nil
 	})
 	for leafIndex, child := range d.rounds[1 : treeSize+1] {
-		completed, _ := tlog.StoredHashesForRecordHash(int64(leafIndex), tlog.Hash(child.Round.Header.ParentLeaf()), reader) // reader never fails.
+		completed, _ := tlog.StoredHashesForRecordHash(int64(leafIndex), tlog.Hash(child.Round.Header.ParentLeaf()),
+			reader) // reader never fails.
 		hashes = append(hashes, completed...)
 	}
 	return chain.ProveHistory(treeSize, index, reader)

@@ -17,7 +17,8 @@ func (s *simulation) checkPublication(n *node, published replica.Published) repl
 	parent, err := n.disk.RoundAtHeight(n.disk.LatestHeight())
 	isSuccessor := header.Height == n.disk.LatestHeight()+2 && (err != nil || parent.Header.Hash() == header.PreviousHash)
 	if !isSuccessor && (published.Jump == nil || err != nil || !s.isAncestor(&parent.Header, header)) {
-		s.failf(InvariantOrder, "node %s stores height %d, which does not extend its height %d", n.name, header.Height, n.disk.LatestHeight())
+		s.failf(InvariantOrder, "node %s stores height %d, which does not extend its height %d", n.name, header.Height,
+			n.disk.LatestHeight())
 	}
 	s.checkCertificate(n, state, round)
 	if s.published[hash] == nil {
@@ -66,8 +67,9 @@ func (s *simulation) checkFirstPublication(n *node, state *heightState, publishe
 	round, header := published.Round, &published.Round.Header
 	s.checkHeader(state, header)
 	first := &publishedRound{
-		RoundResult: RoundResult{Round: round, SampledAt: state.seal.firstCommitAt, SealView: state.seal.finalView, StoredAt: map[int]time.Duration{}},
-		tip:         state.tip.Extend(round, s.committees[s.findCommittee(header.NextCommitteeHash)]),
+		RoundResult: RoundResult{Round: round, SampledAt: state.seal.firstCommitAt, SealView: state.seal.finalView,
+			StoredAt: map[int]time.Duration{}},
+		tip: state.tip.Extend(round, s.committees[s.findCommittee(header.NextCommitteeHash)]),
 	}
 	first.tip.Incarnation = header.Incarnation
 	s.published[header.Hash()] = first
@@ -98,7 +100,8 @@ func (s *simulation) noteCertifiedRound(n *node, round *chain.Round) {
 	header := &round.Header
 	hash, state := header.Hash(), s.getHeaderState(header)
 	if !state.finalHash.IsZero() && state.finalHash != hash {
-		s.failf(InvariantAgreement, "round %d is published as %.8s, and %.8s can be certified as final", header.Round, hash, state.finalHash)
+		s.failf(InvariantAgreement, "round %d is published as %.8s, and %.8s can be certified as final", header.Round, hash,
+			state.finalHash)
 	}
 	state.finalHash = hash
 	s.checkSurvival(state)

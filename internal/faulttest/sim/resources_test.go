@@ -21,7 +21,8 @@ func newForgedIncarnationProof(genesis *chain.Genesis) *wire.Message {
 		signers.Set(member)
 	}
 	base := &chain.Round{Header: *genesis.Header(), Certificate: chain.Certificate{Kind: chain.Restart, Incarnation: 1, Signers: signers}}
-	return &wire.Message{Height: 1, Incarnation: 1, Body: &wire.Message_IncarnationProof{IncarnationProof: restart.NewBaseBallot(base).Prove()}}
+	return &wire.Message{Height: 1, Incarnation: 1,
+		Body: &wire.Message_IncarnationProof{IncarnationProof: restart.NewBaseBallot(base).Prove()}}
 }
 
 // newFalseFenceAnswer claims an incarnation, for whose proof the receiver then asks.

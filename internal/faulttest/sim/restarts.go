@@ -55,7 +55,8 @@ func (s *simulation) checkRestartMessage(n *node, message *wire.RestartMessage) 
 
 // noteRestartVotes counts the finalize votes of output before its writes are checked, because a stored decision may hold them.
 func (s *simulation) noteRestartVotes(n *node, output *replica.Output) {
-	if n.isByzantine || !slices.ContainsFunc(output.Events, func(event replica.Event) bool { return event.Kind == replica.EventIncarnation }) {
+	if n.isByzantine || !slices.ContainsFunc(output.Events,
+		func(event replica.Event) bool { return event.Kind == replica.EventIncarnation }) {
 		return
 	}
 	for _, envelope := range output.Messages {
@@ -84,7 +85,8 @@ func (s *simulation) noteLogStart(n *node, record *wire.Record) {
 // checkRestart requires that the honest votes allow the decision for base, and that it drops no round that can be certified.
 func (s *simulation) checkRestart(n *node, key restartKey, base *chain.Header) {
 	if s.getRestartState(key).finalHash != chain.HashRestart(base.Hash()) || base.Round >= key.incarnation {
-		s.failf(InvariantAgreement, "node %s continues from round %d, which restart %d has not decided", n.name, base.Round, key.incarnation)
+		s.failf(InvariantAgreement, "node %s continues from round %d, which restart %d has not decided", n.name, base.Round,
+			key.incarnation)
 	}
 	if slices.ContainsFunc(s.decidedRestarts, func(known decidedRestart) bool { return known.restartKey == key }) {
 		return
@@ -179,5 +181,5 @@ func (s *simulation) selectChain(tip *chain.Header) {
 		}
 	}
 	slices.Reverse(suffix)
-	s.result.Rounds = append(rounds[:tip.Height/2], suffix...)
+	s.result.Rounds = append(s.result.Rounds[:tip.Height/2], suffix...)
 }

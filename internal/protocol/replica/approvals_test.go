@@ -85,7 +85,7 @@ func TestCommitIsUnknownUntilTheRoundOfALostOrCopiedLogIsPublished(t *testing.T)
 	const publicationStep = 5
 	for _, isCopied := range []bool{false, true} {
 		for step := range publicationStep {
-			n := newDiskNetwork(t, 4)
+			n := newDiskNetwork(t)
 			restoreDisk := n.backUpDisks(0)
 			n.runIntoRound(step)
 			require.False(t, n.nodes[0].machine.Status().Approvals.IsCommitUnknown)

@@ -7,7 +7,7 @@ import (
 )
 
 func TestOldLogsDoNotVoteBelowTheCheckpoint(t *testing.T) {
-	n := newDiskNetwork(t, 4)
+	n := newDiskNetwork(t)
 	restoreDisks := n.backUpDisks(0, 1, 2, 3)
 	n.requireHeight(4, 2*period)
 	restoreDisks()
@@ -19,7 +19,7 @@ func TestOldLogsDoNotVoteBelowTheCheckpoint(t *testing.T) {
 }
 
 func TestCheckpointAtTheTipDoesNotDelayVoting(t *testing.T) {
-	n := newDiskNetwork(t, 4)
+	n := newDiskNetwork(t)
 	n.stopNodes(0, 1, 2, 3)
 	n.checkpointHeight = 2
 	n.startNodes(0, 1, 2, 3)
@@ -28,7 +28,7 @@ func TestCheckpointAtTheTipDoesNotDelayVoting(t *testing.T) {
 
 // The quorum needs node 0, which has an intact log and lags its checkpoint.
 func TestMemberVotesAfterSyncingToItsCheckpoint(t *testing.T) {
-	n := newDiskNetwork(t, 4)
+	n := newDiskNetwork(t)
 	n.stopNodes(0)
 	n.requireHeight(6, 3*period)
 	n.stopNodes(3)

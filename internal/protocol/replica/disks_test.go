@@ -83,8 +83,9 @@ func newStoppedNetwork(t *testing.T, genesis *chain.Genesis) *diskNetwork {
 	}
 }
 
-// newDiskNetwork returns running members that have stored round 1.
-func newDiskNetwork(t *testing.T, memberCount int) *diskNetwork {
+// newDiskNetwork returns four running members that have stored round 1.
+func newDiskNetwork(t *testing.T) *diskNetwork {
+	const memberCount = 4
 	n := newStoppedNetwork(t, chaintest.NewBuilder(memberCount, 1, 1000).Tip.Genesis)
 	for id := range memberCount {
 		n.nodes = append(n.nodes, new(diskNode))
@@ -290,23 +291,4 @@ func (n *diskNetwork) findEquivocation() error {
 		return nil
 	}
 	return fmt.Errorf("member %d signed conflicting messages at height %d", n.evidence[0].Member, n.evidence[0].Height)
-}
-
-// scheduleHandover returns running nodes with a pending change from members 0 to 3 to members 2 to 5.
-func scheduleHandover(t *testing.T) *diskNetwork {
-	n := newDiskNetwork(t, 4)
-	n.nodes = append(n.nodes, new(diskNode), new(diskNode))
-	n.startNodes(4, 5)
-	approveCommittee(t, n, chaintest.NewBuilder(4, 1, 1000).NewCommittee(2, 4, chaintest.NewPairs(1)))
-	return n
-}
-
-// approveCommittee runs the network until nextCommittee is pending on every node.
-func approveCommittee(t *testing.T, n *diskNetwork, nextCommittee *chain.Committee) {
-	for _, node := range n.nodes {
-		node.machine.SetApprovals([]*chain.Committee{nextCommittee})
-	}
-	getTip := func() *chain.Header { return &n.nodes[3].rounds[len(n.nodes[3].rounds)-1].Header }
-	require.True(t, n.runUntil(8*period, func() bool { return !getTip().PendingCommitteeHash.IsZero() }))
-	n.requireHeight(getTip().Height, period)
 }

@@ -152,7 +152,8 @@ func TestWeightsOfARoundAreThoseOfItsOwnCommittee(t *testing.T) {
 	config := newHandoverConfig(7, sim.ListNodes(0, 7), sim.ListNodes(0, 7))
 	config.Committees[0].Weights, config.Liveness = []uint64{3, 3, 3, 1, 1, 1, 1}, sim.LivenessNone
 	// Their peers notice the crash only after the second approval.
-	config.Faults = append(config.Faults, sim.Fault{At: 3*period - time.Second, Nodes: sim.ListNodes(3, 7), Effect: sim.Crash{IsSilent: true}})
+	config.Faults = append(config.Faults, sim.Fault{At: 3*period - time.Second, Nodes: sim.ListNodes(3, 7),
+		Effect: sim.Crash{IsSilent: true}})
 	result := runScenario(t, config)
 	require.Len(t, result.Rounds, 3)
 	require.True(t, result.Rounds[2].Round.Header.IsHandover())

@@ -233,7 +233,8 @@ func (r *Replica) leaveDroppedBranch(base *chain.Header) bool {
 // rewindTip makes the stored round of height the tip if it has hash, and reports that. It never undoes a handover.
 func (r *Replica) rewindTip(height uint64, hash chain.Hash) bool {
 	stored := r.readRound(height)
-	return stored != nil && stored.Header.Hash() == hash && stored.Header.NextCommitteeHash == r.tip.Committee.Hash() && r.truncateChain(stored)
+	return stored != nil && stored.Header.Hash() == hash && stored.Header.NextCommitteeHash == r.tip.Committee.Hash() &&
+		r.truncateChain(stored)
 }
 
 // truncateChain makes stored the tip, unless one of its committees is unreadable.

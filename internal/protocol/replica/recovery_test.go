@@ -127,12 +127,14 @@ func TestMemberThatLostItsLogMissesOnlyARoundThatIsTicked(t *testing.T) {
 	for _, disk := range []sim.DiskFault{sim.DiskWiped, sim.DiskLogLost} {
 		for restartAt, isTicked := range map[time.Duration]bool{2*period - time.Second: false, 2*period - 200*time.Millisecond: true} {
 			config := newLANConfig(4)
-			config.Faults = []sim.Fault{{At: 3 * period / 2, Duration: restartAt - 3*period/2, Nodes: []int{0}, Effect: sim.Crash{Disk: disk}}}
+			config.Faults = []sim.Fault{{At: 3 * period / 2, Duration: restartAt - 3*period/2, Nodes: []int{0},
+				Effect: sim.Crash{Disk: disk}}}
 			log := recordMessages(&config)
 			result := runScenario(t, config)
 			require.Equal(t, 1, result.DiskFaultCount)
 			for height, isVoting := range map[uint64]bool{2: true, 3: !isTicked, 4: !isTicked, 5: true} {
-				require.Equal(t, isVoting, len(log.findMessages(0, height, sim.ClassNotarize)) > 0, "height %d, start at %v", height, restartAt)
+				require.Equal(t, isVoting, len(log.findMessages(0, height, sim.ClassNotarize)) > 0, "height %d, start at %v", height,
+					restartAt)
 			}
 		}
 	}
@@ -258,7 +260,7 @@ func TestFenceRequestIsRepeatedWhileHeightsAdvance(t *testing.T) {
 // Node 0 completes round 2 with its own vote, serves it, and loses it before that vote reaches the others.
 func TestNodeThatLostAServedRoundIsNotRecoveredWithoutIt(t *testing.T) {
 	for _, isLogLost := range []bool{false, true} {
-		n := newDiskNetwork(t, 4)
+		n := newDiskNetwork(t)
 		n.isDropped = func(_, to int, message *wire.Message) bool {
 			class, _ := sim.Classify(message)
 			return to != 0 && message.GetHeight() == 4 && class >= sim.ClassProposal && class <= sim.ClassFinalization ||
@@ -284,12 +286,13 @@ func TestNodeThatLostAServedRoundIsNotRecoveredWithoutIt(t *testing.T) {
 
 // The same, but the quorum needs node 0, so a restart makes round 2 a base without a certificate. Round 1 is then the latest one.
 func TestNodeThatLostAServedRoundIsNotRecoveredByItsUncertifiedBase(t *testing.T) {
-	n := newDiskNetwork(t, 4)
+	n := newDiskNetwork(t)
 	require.True(t, n.runUntil(2*period, func() bool { return n.nodes[3].LatestHeight() == 2 }))
 	n.stopNodes(3)
 	n.isDropped = func(from, _ int, message *wire.Message) bool {
 		class, _ := sim.Classify(message)
-		return from == 0 && message.GetHeight() == 4 && (class == sim.ClassFinalize || class == sim.ClassFinalization || class == sim.ClassNotarize) ||
+		return from == 0 && message.GetHeight() == 4 &&
+			(class == sim.ClassFinalize || class == sim.ClassFinalization || class == sim.ClassNotarize) ||
 			message.GetPartialQuorum() != nil
 	}
 	require.True(t, n.runUntil(2*period, func() bool { return n.nodes[0].LatestHeight() == 4 }))
@@ -306,7 +309,7 @@ func TestNodeThatLostAServedRoundIsNotRecoveredByItsUncertifiedBase(t *testing.T
 
 // A partition leaves the original of member 0 with member 1, and a copy of its home, taken during a stop, with members 2 and 3.
 func TestCopyOfAPartitionedMemberSignsNoConflictingCommit(t *testing.T) {
-	n := newDiskNetwork(t, 4)
+	n := newDiskNetwork(t)
 	restoreDisk := n.backUpDisks(0)
 	n.isDropped = func(from, to int, message *wire.Message) bool {
 		return from < 2 != (to < 2) && message.GetStatus() == nil
@@ -323,9 +326,10 @@ func TestCopyOfAPartitionedMemberSignsNoConflictingCommit(t *testing.T) {
 	require.NoError(t, n.findEquivocation())
 }
 
-// Only the logs of members 0 to 2 hold a restart on round 1. They lose that round, and fetch it from member 3, which has missed the restart.
+// Only the logs of members 0 to 2 hold a restart on round 1. They lose that round, and fetch it from member 3,
+// which has missed the restart.
 func TestLoggedRestartAppliesOnceItsBaseIsFetchedAgain(t *testing.T) {
-	n := newDiskNetwork(t, 4)
+	n := newDiskNetwork(t)
 	n.stopNodes(0, 1, 2, 3)
 	n.runFor(period)
 	n.startNodes(0, 1, 2)

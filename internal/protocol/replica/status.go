@@ -153,9 +153,11 @@ func (r *Replica) explainRefusal() string {
 	case signing.RefusalBehindLog:
 		return fmt.Sprintf("a stored round after round %d is lost, and no peer has supplied it yet", r.tip.Header.Round)
 	case signing.RefusalRestart:
-		return fmt.Sprintf("this member has entered restart %d, and waits for its decision or for a later round", r.signing.GetEnteredRestart())
+		return fmt.Sprintf("this member has entered restart %d, and waits for its decision or for a later round",
+			r.signing.GetEnteredRestart())
 	case signing.RefusalLostLog:
-		return fmt.Sprintf("this member has lost its log, and signs nothing until the chain has passed round %d", r.signing.GetLostThrough())
+		return fmt.Sprintf("this member has lost its log, and signs nothing until the chain has passed round %d",
+			r.signing.GetLostThrough())
 	case signing.RefusalFence:
 		return fmt.Sprintf("this process is fenced, and signs nothing until the chain has passed round %d or the committee has restarted",
 			max(r.signing.GetFence(r.tip.Committee), r.tip.MinRound()))

@@ -100,7 +100,8 @@ func NewRoundBallot(base *chain.Round, certificate *chain.Certificate) *Ballot {
 // NewTipBallot returns the ballot of round, the newest of the chain. decision proves the restart that follows it, or is nil.
 func NewTipBallot(round *chain.Round, decision *wire.BallotProof) *Ballot {
 	header := &round.Header
-	ballot := newBallot(Rank{header.Incarnation, header.Height, LevelDecided}, round, wire.NewCertificate(&round.Certificate, header.Hash()))
+	ballot := newBallot(Rank{header.Incarnation, header.Height, LevelDecided}, round,
+		wire.NewCertificate(&round.Certificate, header.Hash()))
 	ballot.IsCertified = round.IsCertified()
 	if claim, ok := ParseClaim(decision.GetBallot()); ok {
 		ballot.Rank, ballot.certificate, ballot.successor = claim.Rank, decision.GetCertificate(), decision.GetSuccessor()

@@ -57,7 +57,8 @@ func (f *fixture) newRoundBallot(round *chain.Round, kind chain.VoteKind, view u
 
 func (f *fixture) newCompleteBallot(sealKind chain.VoteKind) *Ballot {
 	vote := chain.Vote{Kind: sealKind, BlockHash: f.transcript.Seal.Hash()}
-	return NewCompleteBallot(f.complete, f.transcript, wire.NewCertificate(f.certify(f.Tip.Scope(), f.Tip.SealHeight(), vote), vote.BlockHash))
+	return NewCompleteBallot(f.complete, f.transcript,
+		wire.NewCertificate(f.certify(f.Tip.Scope(), f.Tip.SealHeight(), vote), vote.BlockHash))
 }
 
 // certifyRestart returns a certificate of view 0 of the restart in progress.

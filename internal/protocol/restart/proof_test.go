@@ -68,7 +68,8 @@ func TestForgedProofsGiveNoBallot(t *testing.T) {
 	forgedSuccessor.Certificate.View++
 	forgedReveal := *f.transcript.Reveals[0]
 	forgedReveal.SampledAtMs++
-	forgedTranscript := chain.Transcript{Seal: f.transcript.Seal, Reveals: append([]*chain.Reveal{&forgedReveal}, f.transcript.Reveals[1:]...)}
+	forgedTranscript := chain.Transcript{Seal: f.transcript.Seal,
+		Reveals: append([]*chain.Reveal{&forgedReveal}, f.transcript.Reveals[1:]...)}
 	nullification := wire.NewCertificate(f.certify(f.Tip.Scope(), 4, chain.Vote{Kind: chain.Nullify}), chain.Hash{})
 
 	for name, test := range map[string]struct {
@@ -87,9 +88,13 @@ func TestForgedProofsGiveNoBallot(t *testing.T) {
 		"nullified seal":              {f.newCompleteBallot(chain.Finalize), func(p *wire.BallotProof) { p.Certificate = nullification }},
 		"forged seal certificate":     {f.newCompleteBallot(chain.Finalize), func(p *wire.BallotProof) { p.Certificate.View++ }},
 		"notarized seal":              {f.newCompleteBallot(chain.Notarize), func(*wire.BallotProof) {}},
-		"seal without a certificate":  {f.newCompleteBallot(chain.Finalize), func(p *wire.BallotProof) { p.Certificate = notarized.certificate }},
-		"malformed transcript":        {f.newCompleteBallot(chain.Finalize), func(p *wire.BallotProof) { p.Transcript = p.Transcript[1:] }},
-		"forged reveal":               {f.newCompleteBallot(chain.Finalize), func(p *wire.BallotProof) { p.Transcript = forgedTranscript.Encode() }},
+		"seal without a certificate": {f.newCompleteBallot(chain.Finalize), func(p *wire.BallotProof) {
+			p.Certificate = notarized.certificate
+		}},
+		"malformed transcript": {f.newCompleteBallot(chain.Finalize), func(p *wire.BallotProof) { p.Transcript = p.Transcript[1:] }},
+		"forged reveal": {f.newCompleteBallot(chain.Finalize), func(p *wire.BallotProof) {
+			p.Transcript = forgedTranscript.Encode()
+		}},
 	} {
 		proof := test.ballot.Prove()
 		test.forge(proof)

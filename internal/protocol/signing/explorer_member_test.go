@@ -56,7 +56,9 @@ func newInterruption(isRestart bool) *interruption {
 	i := &interruption{isRestart: isRestart, keys: freeKeys{getKey(0)}, tip: builder.Tip}
 	_, i.transcript = builder.Extend(chaintest.Options{})
 	for block, omitted := range [blockCount]int{3, 2, -1} {
-		reveals := slices.DeleteFunc(slices.Clone(i.transcript.Reveals), func(reveal *chain.Reveal) bool { return reveal.Member == omitted })
+		reveals := slices.DeleteFunc(slices.Clone(i.transcript.Reveals), func(reveal *chain.Reveal) bool {
+			return reveal.Member == omitted
+		})
 		i.rounds[block] = i.tip.BuildRound(i.transcript.Seal, reveals)
 		i.hashes[block] = i.rounds[block].Header.Hash()
 	}

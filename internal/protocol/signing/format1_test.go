@@ -43,7 +43,9 @@ func listDisks(t *testing.T, release string, member int) (disks []releasedlogs.D
 	for _, state := range releasedlogs.ReadDisks(t, release) {
 		disks = append(disks, state[member])
 	}
-	return slices.CompactFunc(disks, func(a, b releasedlogs.Disk) bool { return slices.Equal(a.Log, b.Log) && len(a.Rounds) == len(b.Rounds) })
+	return slices.CompactFunc(disks, func(a, b releasedlogs.Disk) bool {
+		return slices.Equal(a.Log, b.Log) && len(a.Rounds) == len(b.Rounds)
+	})
 }
 
 func TestMigrationClosesTheInstanceOfAVoteAndKeepsItsBallot(t *testing.T) {

@@ -99,7 +99,8 @@ func TestBlockRecordHasOnlyTheEntriesThatTheFrozenSetLacks(t *testing.T) {
 	seal, err := f.tip.BuildSeal(append([]chain.Commit{*own, *second}, f.others.Seal.Commits[2:]...))
 	require.NoError(t, err)
 	hash, entries := seal.Hash(), [][]byte{own.Encode(), second.Encode()}
-	require.NotNil(t, resolveLoggedBlock(f.Pool, f.tip.Committee, &wire.Block{Hash: hash[:], Members: chain.Bitmap{0b1111}, Entries: entries}))
+	require.NotNil(t, resolveLoggedBlock(f.Pool, f.tip.Committee,
+		&wire.Block{Hash: hash[:], Members: chain.Bitmap{0b1111}, Entries: entries}))
 
 	f.certify(chain.Notarize, hash)
 	index := slices.IndexFunc(f.disk, func(record *wire.Record) bool { return record.GetBlock() != nil })

@@ -72,7 +72,9 @@ func (h *Height) replayLog() {
 	if h.state.isBehindLog {
 		return
 	}
-	records := slices.DeleteFunc(slices.Clone(h.state.log.records), func(record *wire.Record) bool { return record.GetHeight() != h.number })
+	records := slices.DeleteFunc(slices.Clone(h.state.log.records), func(record *wire.Record) bool {
+		return record.GetHeight() != h.number
+	})
 
 	// Logged blocks leave out the frozen entries, so those must be the first in Pool.
 	frozenIndex := slices.IndexFunc(records, func(record *wire.Record) bool { return record.GetFrozen() != nil })

@@ -26,7 +26,8 @@ func (f *fixture) finalizeInRestart(incarnation uint64) {
 	scope.Incarnation = incarnation
 	vote := chain.Vote{Kind: chain.Notarize, BlockHash: instance.GetHighestBallot().BlockHash}
 	for member := 1; member < memberCount; member++ {
-		instance.Agreement.ReceiveVote(member, wire.NewVote(vote, chaintest.NewKey(member).SignShare(vote.Message(scope, chain.RestartHeight))))
+		instance.Agreement.ReceiveVote(member,
+			wire.NewVote(vote, chaintest.NewKey(member).SignShare(vote.Message(scope, chain.RestartHeight))))
 	}
 	instance.Agreement.Advance()
 }
