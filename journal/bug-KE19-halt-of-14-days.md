@@ -1,6 +1,6 @@
 # KE19: after a halt of 14 days, validators exit and gateways stop following
 
-- **State:** no fix possible. After a halt or outage of 14 days, each node needs a new checkpoint or `--trust-expired-checkpoint`.
+- **State:** assumption. After a halt or outage of 14 days, each node needs a new checkpoint or `--trust-expired-checkpoint`.
 - **Found by:** an earlier review (a model)
 - **Test:** `TestKnownGatewayDoesNotResumeAfterAHaltBeyondTheAgeLimit` (`internal/gateway`)
 

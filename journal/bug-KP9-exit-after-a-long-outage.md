@@ -1,6 +1,6 @@
 # KP9: a validator exits after an outage of over 14 days
 
-- **State:** no fix possible. After a halt or a clock step of over 14 days, operators must renew the checkpoint or start once with `--trust-expired-checkpoint`.
+- **State:** assumption. After a halt or a clock step of over 14 days, operators must renew the checkpoint or start once with `--trust-expired-checkpoint`.
 - **Found by:** a review of the journal and the manual (a model)
 - **Test:** `TestKnownValidatorExitsAfterAnOutageOfOver14Days` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`)
 
