@@ -51,7 +51,8 @@ func (r *Replica) announceStatus() {
 // hasSigningStatusChanged ignores the rise of the lowest restart with each round, which the next tick announces.
 func (r *Replica) hasSigningStatusChanged() bool {
 	announced, current := r.announced.GetSigning(), r.newSigningStatus()
-	return announced.GetFence() != current.GetFence() || announced.GetPendingFence() != current.GetPendingFence() ||
+	return announced.GetCommitteeTag() != current.GetCommitteeTag() ||
+		announced.GetFence() != current.GetFence() || announced.GetPendingFence() != current.GetPendingFence() ||
 		announced.GetIsFenced() != current.GetIsFenced() || announced.GetMayLackRounds() != current.GetMayLackRounds() ||
 		announced.GetRequestedRestart() != current.GetRequestedRestart() ||
 		announced.GetEnteredRestart() != current.GetEnteredRestart() || announced.GetIsRestarting() != current.GetIsRestarting()
@@ -152,9 +153,11 @@ func (r *Replica) explainRefusal() string {
 	case signing.RefusalBehindLog:
 		return fmt.Sprintf("a stored round after round %d is lost, and no peer has supplied it yet", r.tip.Header.Round)
 	case signing.RefusalRestart:
-		return fmt.Sprintf("this member has entered restart %d, and waits for its decision or for a later round", r.signing.GetEnteredRestart())
+		return fmt.Sprintf("this member has entered restart %d, and waits for its decision or for a later round",
+			r.signing.GetEnteredRestart())
 	case signing.RefusalLostLog:
-		return fmt.Sprintf("this member has lost its log, and signs nothing until the chain has passed round %d", r.signing.GetLostThrough())
+		return fmt.Sprintf("this member has lost its log, and signs nothing until the chain has passed round %d",
+			r.signing.GetLostThrough())
 	case signing.RefusalFence:
 		return fmt.Sprintf("this process is fenced, and signs nothing until the chain has passed round %d or the committee has restarted",
 			max(r.signing.GetFence(r.tip.Committee), r.tip.MinRound()))
