@@ -77,6 +77,7 @@ contracts/node_modules/.package-lock.json: contracts/package-lock.json
 
 # Prints the gas table, and ends with a liquidation in Aave on a devnet.
 test-contracts: contract-tools
+	cd sdk/typescript && npm ci --ignore-scripts --no-audit --no-fund --loglevel error && npm run --silent build
 	cd contracts && npm run --silent lint && npm run --silent compile
 	cd relay && go mod tidy -diff && go test -count 1 -run TestGasTable -v ./internal/contract && go test -count 1 -skip TestGasTable ./...
 

@@ -11,7 +11,7 @@ import (
 // A caller cannot name a type of an internal package, so no exported declaration may use one.
 func TestPublicPackagesExposeNoInternalType(t *testing.T) {
 	t.Parallel()
-	for _, directory := range []string{".", "../chain", "../api/schema"} {
+	for _, directory := range []string{".", "../chain", "../evm", "../api/schema"} {
 		imports, err := exec.Command("go", "list", "-f", `{{join .Imports "\n"}}`, directory).Output()
 		require.NoError(t, err)
 		declarations, err := exec.Command("go", "doc", "-all", directory).Output()

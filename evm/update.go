@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -57,24 +58,50 @@ type Options struct {
 	IncludeKeys bool
 }
 
-// NewUpdate returns the update for one or more pairs, listed or former, in a round of committee.
+// Encoder encodes updates of one round, and does the work that they share once. It is safe for concurrent use.
+type Encoder struct {
+	round     *chain.Round
+	committee *chain.Committee
+	getTree   func() *chain.ResultTree
+	// getCertificate has the certificate for each value of Options.
+	getCertificate map[Options]func() ([]byte, error)
+}
+
+// NewEncoder takes a round of committee, and a function that returns the tree of its results.
+func NewEncoder(round *chain.Round, committee *chain.Committee, getTree func() *chain.ResultTree) *Encoder {
+	e := &Encoder{round, committee, getTree, map[Options]func() ([]byte, error){}}
+	for _, options := range []Options{{}, {IncludeKeys: true}} {
+		e.getCertificate[options] = sync.OnceValues(func() ([]byte, error) {
+			return EncodeCertificate(&round.Header, &round.Certificate, committee, options)
+		})
+	}
+	return e
+}
+
+// NewUpdate is Encoder.EncodeUpdate for a single use.
 func NewUpdate(round *chain.Round, committee *chain.Committee, pairs []string, options Options) (*Update, error) {
-	header := &round.Header
+	getTree := func() *chain.ResultTree { return chain.NewResultTree(round.Header.FormatVersion, committee, round.Results) }
+	return NewEncoder(round, committee, getTree).EncodeUpdate(pairs, options)
+}
+
+// EncodeUpdate returns the update for one or more pairs, listed or former.
+func (e *Encoder) EncodeUpdate(pairs []string, options Options) (*Update, error) {
+	header := &e.round.Header
 	switch {
 	case len(pairs) == 0:
 		return nil, errors.New("pairs is empty, expected at least one pair")
-	case !round.IsCertified():
+	case !e.round.IsCertified():
 		return nil, fmt.Errorf("round %d: %w", header.Round, chain.ErrUncertified)
-	case len(round.Results) != len(committee.Pairs):
-		return nil, fmt.Errorf("round %d has %d results, expected %d", header.Round, len(round.Results), len(committee.Pairs))
+	case len(e.round.Results) != len(e.committee.Pairs):
+		return nil, fmt.Errorf("round %d has %d results, expected %d", header.Round, len(e.round.Results), len(e.committee.Pairs))
 	}
-	certificate, err := EncodeCertificate(header, &round.Certificate, committee, options)
+	certificate, err := e.getCertificate[options]()
 	if err != nil {
 		return nil, err
 	}
 	update := &Update{Round: header.Round, TimestampMs: header.TimestampMs, PreviousTimestampMs: header.PreviousTimestampMs}
 	for _, pair := range pairs {
-		id, err := FindPairID(committee, pair)
+		id, err := FindPairID(e.committee, pair)
 		if err != nil {
 			return nil, err
 		}
@@ -82,7 +109,7 @@ func NewUpdate(round *chain.Round, committee *chain.Committee, pairs []string, o
 	}
 
 	data := append(binary.BigEndian.AppendUint32(header.AppendSummary(nil), uint32(len(certificate))), certificate...)
-	update.Data = appendPriceProof(data, chain.NewResultTree(header.FormatVersion, committee, round.Results).ProvePrices(update.PairIDs))
+	update.Data = appendPriceProof(data, e.getTree().ProvePrices(update.PairIDs))
 	update.Calldata = encodeUpdatePricesCall(update.Data)
 	return update, nil
 }

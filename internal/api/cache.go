@@ -9,6 +9,7 @@ import (
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/evm"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -24,6 +25,7 @@ type encodedRound struct {
 	getHeaderJSON func() []byte
 	getWholeJSON  func() []byte
 	getTree       func() *chain.ResultTree
+	getEncoder    func() *evm.Encoder
 	// getPairTable returns the slots of getPairJSON.
 	getPairTable func() []atomic.Pointer[[]byte]
 	listingsJSON atomic.Pointer[[]byte]
@@ -35,8 +37,11 @@ type encodedRound struct {
 }
 
 func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRound {
+	getTree := sync.OnceValue(func() *chain.ResultTree {
+		return chain.NewResultTree(round.Header.FormatVersion, committee, round.Results)
+	})
 	return &encodedRound{
-		Round: round, committee: committee,
+		Round: round, committee: committee, getTree: getTree,
 		getEntityTags: sync.OnceValue(func() *[stale + 1][]string {
 			hash := round.Header.Hash()
 			return &[...][]string{fresh: {fmt.Sprintf(`W/"%x"`, hash[:8])}, stale: {fmt.Sprintf(`W/"%x-stale"`, hash[:8])}}
@@ -44,10 +49,8 @@ func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRou
 		getFrame:      sync.OnceValue(func() []byte { return schema.AppendFrame(nil, schema.FrameRound, round.Encode()) }),
 		getHeaderJSON: sync.OnceValue(func() []byte { return encodeOpenObject(chain.NewCertifiedHeader(round)) }),
 		getWholeJSON:  sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewRound(round, committee.Pairs)) }),
-		getTree: sync.OnceValue(func() *chain.ResultTree {
-			return chain.NewResultTree(round.Header.FormatVersion, committee, round.Results)
-		}),
-		getPairTable: sync.OnceValue(func() []atomic.Pointer[[]byte] { return make([]atomic.Pointer[[]byte], len(committee.Pairs)) }),
+		getEncoder:    sync.OnceValue(func() *evm.Encoder { return evm.NewEncoder(round, committee, getTree) }),
+		getPairTable:  sync.OnceValue(func() []atomic.Pointer[[]byte] { return make([]atomic.Pointer[[]byte], len(committee.Pairs)) }),
 	}
 }
 

@@ -105,6 +105,20 @@ paths:
       responses:
         "200": {description: The average, content: {application/json: {schema: {$ref: "#/components/schemas/Average"}}}}
         default: *error
+  /v1/calldata:
+    get:
+      operationId: getCalldata
+      summary: The proof of some pairs in one round, for a PriceVerifier on an EVM chain
+      parameters:
+        - {name: pairs, in: query, required: true, explode: false, description: Listed or former pairs, schema: {type: array, maxItems: 512, items: {type: string}}}
+        - *queryRound
+        - {name: after_ms, in: query, description: "The first round whose timestamp is at least this, as provePriceAfter requires", schema: *time}
+        - *minRound
+        - {name: include_keys, in: query, description: "Add the keys of the non-signers, for a verifier that has not stored them", schema: {type: boolean, default: false}}
+      responses:
+        "200": {description: The calldata, content: {application/json: {schema: {$ref: "#/components/schemas/Calldata"}}}}
+        "304": *notModified
+        default: *error
   /v1/pairs:
     get:
       operationId: listPairs
@@ -398,6 +412,17 @@ components:
             history_proof: *historyProof
             last_listed_round: {type: integer, description: Present if the pair is delisted}
             stale: *stale
+    Calldata:
+      type: object
+      required: [round, timestamp_ms, previous_timestamp_ms, pair_ids, update, calldata]
+      properties:
+        round: {type: integer}
+        timestamp_ms: {type: integer, format: int64}
+        previous_timestamp_ms: {type: integer, format: int64}
+        pair_ids: {type: array, description: The permanent ID of each distinct requested pair, items: {type: integer}}
+        update: {type: string, pattern: "^0x[0-9a-f]*$", description: "The argument of updatePrices, provePrice and provePriceAfter"}
+        calldata: {type: string, pattern: "^0x[0-9a-f]*$", description: The input of a transaction that calls updatePrices}
+        stale: {type: boolean, description: Present for the latest round}
     CrossRate:
       allOf:
         - *header

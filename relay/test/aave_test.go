@@ -139,7 +139,7 @@ func toUnits(amount int64) *big.Int { return new(big.Int).Mul(big.NewInt(amount)
 
 // supply gives account twice the amount, of which it deposits half.
 func (m *aaveMarket) supply(account *ethnode.Account, token boundContract, amount *big.Int) {
-	m.send(account, token, "mint", new(big.Int).Lsh(amount, 1))
+	m.send(account, token, "mint", account.Address, new(big.Int).Lsh(amount, 1))
 	m.send(account, token, "approve", m.pool.address, abi.MaxUint256)
 	m.send(account, m.pool, "supply", token.address, amount, account.Address, uint16(0))
 }

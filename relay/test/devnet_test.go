@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/big"
@@ -19,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/evm"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/testsupport/porttest"
 	"github.com/pico-markets/oracle/relay/internal/anvil"
@@ -154,6 +156,19 @@ func (n *network) requireOraclePrice(adapter common.Address, decimals int64) *cl
 	return nil
 }
 
+// checkCalldataExamples sends the HTTP API's calldata and the viem example's to $VERIFIER.
+func (n *network) checkCalldataExamples() {
+	const heading = "Prove a price in your own transaction"
+	var update evm.Update
+	require.NoError(n.t, json.Unmarshal([]byte(n.runScript(getBlock(n.t, heading, "sh", 0)+" --silent")), &update))
+	verifier := common.HexToAddress(n.runScript("echo $VERIFIER"))
+	must(n.node.Transact(n.t.Context(), anvil.GetAccount(1), &verifier, update.Calldata))
+	stored := must(n.node.NewReader(nil).ReadStoredPrices(n.t.Context(), verifier, uint16(update.PairIDs[1])))[0]
+	require.InDelta(n.t, update.TimestampMs/1000, stored.Time.Int64(), 1)
+	require.Positive(n.t, stored.Estimate.Sign())
+	require.Regexp(n.t, `^BTC-USD [0-9.]+, bounds [0-9.]+ to [0-9.]+: success, \d+ gas$`, n.runScript(getBlock(n.t, heading, "sh", 1)))
+}
+
 func TestManualAndALiquidationInAaveAcrossAHandover(t *testing.T) {
 	port := porttest.ReserveRange(t)
 	n := startNetwork(t, port)
@@ -161,6 +176,9 @@ func TestManualAndALiquidationInAaveAcrossAHandover(t *testing.T) {
 	require.Regexp(t, `^BTC-USD [0-9.]+ at `, n.runScript(readCommand))
 	devnetAdapter := common.HexToAddress(regexp.MustCompile(`0x\w{40}`).FindString(readCommand))
 	n.requireOraclePrice(devnetAdapter, 18)
+
+	n.setVariable("VERIFIER", must(n.node.NewReader(nil).ReadAdapterSettings(t.Context(), devnetAdapter)).Verifier)
+	n.checkCalldataExamples()
 
 	deployment := getBlock(t, "Deploy", "sh", 0)
 	addresses := strings.Fields(n.runScript(deployment + "\necho $VERIFIER $ADAPTER\n" +

@@ -25,7 +25,7 @@ func TestHandoverRetiresTheCommittee(t *testing.T) {
 	require.Error(t, f.submitUpdate(first))
 	requireRevert(t, "NotHandover", f.submitHandover(f.rounds[1]))
 	other := f.builder.NewCommittee(20, 7, []string{"BTC-USD"})
-	requireRevert(t, "WrongCommittee", f.send(must(contract.EncodeHandover(f.getSignedHeader(handover), other, withKeys))))
+	requireRevert(t, "WrongCommittee", f.send(must(contract.EncodeHandover(f.getSignedHeader(handover), other))))
 
 	require.NoError(t, f.submitHandover(handover))
 	require.Equal(t, handover.Header.NextCommitteeHash, f.readState().CommitteeHash)

@@ -124,10 +124,14 @@ func (f *fixture) submitUpdate(round *chain.Round, pairs ...string) error {
 }
 
 func (f *fixture) encodeHandover(round *chain.Round, options evm.Options) []byte {
-	return must(contract.EncodeHandover(f.getSignedHeader(round), f.builder.Committees[round.Header.NextCommitteeHash], options))
+	header := f.getSignedHeader(round)
+	header.HasStoredKeys = !options.IncludeKeys
+	return must(contract.EncodeHandover(header, f.builder.Committees[round.Header.NextCommitteeHash]))
 }
 
-func (f *fixture) submitHandover(round *chain.Round) error { return f.send(f.encodeHandover(round, withKeys)) }
+func (f *fixture) submitHandover(round *chain.Round) error {
+	return f.send(f.encodeHandover(round, withKeys))
+}
 
 // proveHistory returns the proof of the leaf at index under later, a round of f.
 func (f *fixture) proveHistory(later *chain.Round, index uint64) *chain.HistoryProof {
@@ -188,7 +192,9 @@ func (f *fixture) requirePrice(expected string) {
 	require.Equal(f.t, scaleText(expected), decodePrice(receipt.Output).Estimate.String())
 }
 
-func scaleText(price string) string { return contract.ScalePrice(must(chain.ParsePrice(price))).String() }
+func scaleText(price string) string {
+	return contract.ScalePrice(must(chain.ParsePrice(price))).String()
+}
 
 // requireStored checks that the verifier holds the result of pair in round.
 func (f *fixture) requireStored(round *chain.Round, pair string) {

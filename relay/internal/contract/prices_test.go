@@ -11,6 +11,7 @@ import (
 	"github.com/pico-markets/oracle/evm"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 	"github.com/pico-markets/oracle/relay/internal/contract"
+	"github.com/pico-markets/oracle/relay/internal/evmtest"
 )
 
 func encodeProvePriceAfter(update *evm.Update, timeMs int64, limits contract.Limits) []byte {
@@ -160,6 +161,18 @@ func TestProvePriceReturnsTheProvenPrice(t *testing.T) {
 		require.Equal(t, scaleText("101"), decodePrice(receipt.Output).Estimate.String())
 	}
 	requireRevert(t, "NoPrice", f.send(contract.Verifier.EncodeCall("provePrice", []byte(f.encodeUpdate(newer).Data), big.NewInt(4), noLimits)))
+}
+
+func TestManualsConsumerValuesCollateralAtTheUpperBound(t *testing.T) {
+	f, margin := newFixture(t, 4, 1), evmtest.LoadFixture(t, "Margin")
+	address, price := f.Deploy(margin.EncodeDeployment(f.verifier, new(big.Int))).Address, must(chain.ParsePrice("100"))
+	update := f.encodeUpdate(f.addRound(chaintest.Options{Price: func(int, int) chain.Price { return price },
+		Bounds: func(int, int) chain.Bounds { return chain.Bounds{Upper: 150} }}))
+	for debt, expected := range map[int64]byte{102: 0, 103: 1} {
+		receipt := f.Clone().Send(address, margin.EncodeCall("isLiquidatable", []byte(update.Data), big.NewInt(1), big.NewInt(debt)))
+		require.NoError(t, receipt.Err)
+		require.Equal(t, expected, receipt.Output[31])
+	}
 }
 
 func TestProvePriceAfterAcceptsExactlyOneRound(t *testing.T) {

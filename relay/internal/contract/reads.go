@@ -47,6 +47,11 @@ func (s *State) IsTip(header *chain.Header) bool {
 	return header.Round == s.Round && bytes.HasPrefix(hash[:], s.HashPrefix[:])
 }
 
+// HasKeysOf reports whether a committee is the active one, and all its keys are stored.
+func (s *State) HasKeysOf(committeeHash chain.Hash) bool {
+	return committeeHash == s.CommitteeHash && s.MissingKeyCount == 0
+}
+
 // Price is the verifier's struct of that name.
 type Price struct{ Estimate, LowerBound, UpperBound, Time, EvidenceAge *big.Int }
 

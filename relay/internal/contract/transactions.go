@@ -24,11 +24,12 @@ type Sequencer struct {
 type SignedHeader struct {
 	*chain.CertifiedHeader
 	Committee *chain.Committee
+	// HasStoredKeys is true if the verifier is known to hold all keys of that committee.
+	HasStoredKeys bool
 }
 
-// encodeCertificate includes the keys, so that the rare calls never depend on storeKeys.
 func (h SignedHeader) encodeCertificate() ([]byte, error) {
-	return evm.EncodeCertificate(&h.Header, &h.Certificate, h.Committee, evm.Options{IncludeKeys: true})
+	return evm.EncodeCertificate(&h.Header, &h.Certificate, h.Committee, evm.Options{IncludeKeys: !h.HasStoredKeys})
 }
 
 // EncodeVerifierDeployment returns the creation code of a verifier that trusts checkpoint, which names the committee next.
@@ -59,8 +60,8 @@ func EncodeAdapterDeployment(verifier common.Address, pair evm.PairProof, decima
 }
 
 // EncodeHandover returns the call of submitHandover.
-func EncodeHandover(handover SignedHeader, next *chain.Committee, options evm.Options) ([]byte, error) {
-	certificate, certificateErr := evm.EncodeCertificate(&handover.Header, &handover.Certificate, handover.Committee, options)
+func EncodeHandover(handover SignedHeader, next *chain.Committee) ([]byte, error) {
+	certificate, certificateErr := handover.encodeCertificate()
 	committee, committeeErr := evm.EncodeCommittee(next)
 	return Verifier.EncodeCall("submitHandover", evm.EncodeHeader(&handover.Header), certificate, committee),
 		errors.Join(certificateErr, committeeErr)

@@ -70,7 +70,9 @@ func (m *Machine) Clone() *Machine {
 func (m *Machine) Deploy(code []byte) Receipt { return m.execute(nil, code) }
 
 // Send executes a transaction.
-func (m *Machine) Send(address common.Address, calldata []byte) Receipt { return m.execute(&address, calldata) }
+func (m *Machine) Send(address common.Address, calldata []byte) Receipt {
+	return m.execute(&address, calldata)
+}
 
 // Call implements contract.Reader.
 func (m *Machine) Call(_ context.Context, address common.Address, calldata []byte) ([]byte, error) {

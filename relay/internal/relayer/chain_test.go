@@ -142,7 +142,7 @@ func TestForgedHandoverIsChallenged(t *testing.T) {
 			f.network.AddRounds(6)
 			f.oracle.Sync(t)
 			signed := contract.SignedHeader{CertifiedHeader: new(chain.NewCertifiedHeader(forged)), Committee: committee}
-			f.submit(must(contract.EncodeHandover(signed, next, evm.Options{IncludeKeys: true})))
+			f.submit(must(contract.EncodeHandover(signed, next)))
 
 			r := f.newRelayer()
 			require.Equal(t, []string{"challenge"}, r.settle())

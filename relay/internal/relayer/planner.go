@@ -81,7 +81,7 @@ func (p *planner) findAction(ctx context.Context, reader contract.Reader) (*acti
 
 	latest, latestErr := p.source.getLatestRound(ctx)
 	if fork, isFork := errors.AsType[*client.ForkError](latestErr); isFork {
-		return p.reportFork(ctx, fork)
+		return p.reportFork(ctx, state, fork)
 	}
 	if latest == nil {
 		return nil, latestErr
@@ -99,7 +99,7 @@ func (p *planner) findAction(ctx context.Context, reader contract.Reader) (*acti
 	return p.findPaidAction(ctx, v)
 }
 
-func (p *planner) reportFork(ctx context.Context, fork *client.ForkError) (*action, error) {
+func (p *planner) reportFork(ctx context.Context, state *contract.State, fork *client.ForkError) (*action, error) {
 	p.warn("the oracle network has forked", "error", fork)
 	p.metrics.diverged.Set(1)
 	trusted, trustedErr := p.source.addCommittee(ctx, &fork.Trusted)
@@ -107,6 +107,7 @@ func (p *planner) reportFork(ctx context.Context, fork *client.ForkError) (*acti
 	if err := errors.Join(trustedErr, conflictingErr); err != nil {
 		return nil, err
 	}
+	trusted.HasStoredKeys, conflicting.HasStoredKeys = state.HasKeysOf(trusted.CommitteeHash), state.HasKeysOf(conflicting.CommitteeHash)
 	calldata, err := contract.EncodeFork(trusted, conflicting, fork.Proof)
 	return newAction("fork", conflicting.Round, calldata, err)
 }
@@ -124,6 +125,7 @@ func (p *planner) followChain(ctx context.Context, v *view) (due *action, isCurr
 			return nil, false, err
 		}
 	}
+	target.HasStoredKeys = v.state.HasKeysOf(target.CommitteeHash)
 	switch {
 	case target.CommitteeHash != v.state.CommitteeHash:
 		return nil, false, nil // The successor has no round yet.
@@ -141,7 +143,7 @@ func (p *planner) followChain(ctx context.Context, v *view) (due *action, isCurr
 	if err != nil {
 		return nil, false, markOracleError(err)
 	}
-	calldata, err := contract.EncodeHandover(target, next, evm.Options{IncludeKeys: v.state.MissingKeyCount > 0})
+	calldata, err := contract.EncodeHandover(target, next)
 	due, err = newAction("handover", target.Round, calldata, err)
 	return due, false, err
 }
@@ -261,9 +263,9 @@ func (p *planner) findUpdate(ctx context.Context, v *view) (*action, error) {
 	if !isAnyDue {
 		return nil, nil
 	}
-	update, err := evm.NewUpdate(round, committee, pairs, evm.Options{IncludeKeys: v.state.MissingKeyCount > 0})
+	update, err := v.latest.GetUpdate(ctx, pairs, evm.Options{IncludeKeys: v.state.MissingKeyCount > 0})
 	if err != nil {
-		return nil, err
+		return nil, markOracleError(err)
 	}
 	return &action{"update", update.Round, update.Calldata}, nil
 }

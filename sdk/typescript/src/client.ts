@@ -3,14 +3,16 @@ import { Genesis } from "./chain/genesis.js";
 import { parseFile } from "./chain/json.js";
 import type { Rate } from "./chain/rate.js";
 import { checkpointSchema, MAX_RANGE_ROUNDS, MAX_ROUND, parsePair } from "./chain/schema.js";
+import type { Update } from "./chain/update.js";
 import { findLastPricedRound } from "./failover/last-price.js";
 import type { PairListing } from "./failover/listings.js";
 import { readAverageInputs, readRoundAtTime } from "./failover/ranges.js";
 import { Reader } from "./failover/reader.js";
 import { Subscription } from "./failover/subscription.js";
+import { readUpdate } from "./failover/update.js";
 import { type RoundSelection, selectResult, Verifier } from "./failover/verifier.js";
 import { checkEndpoints, checkInteger, parsePairs, parseTime } from "./options.js";
-import type { ClientOptions, ReadOptions, RoundOptions, SubscribeOptions } from "./options.js";
+import type { ClientOptions, ReadOptions, RoundOptions, SubscribeOptions, UpdateOptions } from "./options.js";
 import { Endpoint, ignoreEndpointError } from "./transport/endpoint.js";
 import type { BoundedPrice, Price, Result } from "./chain/values.js";
 import { type Snapshot, StaleError } from "./trust/snapshot.js";
@@ -240,6 +242,17 @@ export class OracleClient {
       throw error;
     });
     return this.#reader.listings.listPairs(latest.header, signal);
+  }
+
+  /**
+   * Returns the calldata that proves `pairs`, listed or delisted, to a contract. Throws as `getLatestRound` or `getRound` does,
+   * NotListedError for a pair that was never listed, and RangeError until a committee of format 2 signs.
+   */
+  async getUpdate(pairs: readonly string[], { round, includeKeys = false, signal }: UpdateOptions = {}): Promise<Update> {
+    const selector = round === undefined ? "latest" : checkInteger("round", round, MAX_ROUND);
+    checkInteger("pairs.length", pairs.length, Number.MAX_SAFE_INTEGER);
+    if (selector !== "latest") this.#verifier.trust.checkAcknowledged();
+    return readUpdate(this.#reader, selector, pairs.map(parsePair), includeKeys, signal);
   }
 
   #readAverageInputs(pair: string, fromMs: number, toMs: number, { signal }: ReadOptions): Promise<AverageInput[]> {

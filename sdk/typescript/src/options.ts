@@ -35,6 +35,13 @@ export interface ReadOptions {
   signal?: AbortSignal;
 }
 
+export interface UpdateOptions extends ReadOptions {
+  /** Default: the latest round. */
+  round?: number;
+  /** Adds the keys of the members that have not signed. A verifier needs them until `storeKeys` has stored all keys. */
+  includeKeys?: boolean;
+}
+
 export interface RoundOptions extends ReadOptions {
   /** Restricts the snapshot to at most 512 pairs, each verified by its Merkle path. Default: all pairs. */
   pairs?: readonly string[];

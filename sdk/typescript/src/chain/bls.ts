@@ -1,5 +1,5 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { hexToBytes } from "@noble/hashes/utils.js";
+import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { type Signal, yieldToEventLoop } from "../util/cancellation.js";
 import { UnverifiableError } from "../util/errors.js";
 
@@ -24,6 +24,14 @@ function decodePublicKey(hex: string): PublicKey {
   }
   return key;
 }
+
+/** Returns y.c0 and y.c1 of a key. */
+export function encodeKeyY(hex: string): Uint8Array {
+  const bytes = decodePublicKey(hex).toBytes(false);
+  return concatBytes(bytes.subarray(144), bytes.subarray(96, 144));
+}
+
+export const decompressSignature = (hex: string): Uint8Array => bls12_381.G1.Point.fromHex(hex).toBytes(false);
 
 /** Decodes the keys for `verifyAggregate`, which would block the event loop for all of them at once. */
 export async function preloadPublicKeys(publicKeys: string[], signal: Signal): Promise<void> {

@@ -44,6 +44,9 @@ function listPairsById(document: CommitteeDocument): string[] {
   return entries.map(({ pair }) => pair);
 }
 
+/** Returns the input of a leaf of the committee's key tree. */
+export const encodeWeightedKey = (member: Member) => concatBytes(encodeU64(member.weight), hexToBytes(member.bls_public_key));
+
 function hashCommittee(document: CommitteeDocument, pairsById: string[]): Uint8Array {
   const {
     protocol_version: version,
@@ -67,7 +70,7 @@ function hashCommittee(document: CommitteeDocument, pairsById: string[]): Uint8A
   const delistings = formerPairs.map((former) =>
     concatBytes(encodeText(former.pair), encodeU16(former.pair_id), hexToBytes(former.committee_hash)),
   );
-  const keyLeaves = members.map((member) => hashKeccak(encodeU64(member.weight), hexToBytes(member.bls_public_key)));
+  const keyLeaves = members.map((member) => hashKeccak(encodeWeightedKey(member)));
   const pairLeaves = pairsById.map((pair) => hashKeccak(utf8ToBytes(pair)));
   return hashKeccak(
     tag,

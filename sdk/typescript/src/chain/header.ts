@@ -15,12 +15,12 @@ import {
 import { UnverifiableError } from "../util/errors.js";
 import type { CertifiedHeader, Header, TrustedHeader } from "./schema.js";
 
-const VOTE_KINDS = { notarize: 1, nullify: 2, finalize: 3 };
+export const VOTE_KINDS = { notarize: 1, nullify: 2, finalize: 3 };
 
 type Vote = Pick<CertifiedHeader["certificate"], "kind" | "view" | "incarnation">;
 
-export function hashHeader(header: Header): string {
-  const tag = encodeTag(header.format_version, "header");
+/** Returns the input of the header's SHA-256 hash, after the tag. */
+function encodeHeader(header: Header): Uint8Array {
   const commonFields = concatBytes(
     encodeU16(header.format_version),
     hexToBytes(header.network_id),
@@ -37,19 +37,24 @@ export function hashHeader(header: Header): string {
     ...[header.sealed, header.counted, header.suspected].map((bitmap) => encodeBytes(hexToBytes(bitmap))),
     hexToBytes(header.results_root),
   );
-  if (header.format_version === 1) return bytesToHex(hashBytes(tag, commonFields));
+  if (header.format_version === 1) return commonFields;
+  const history = [encodeU64(header.incarnation), encodeU64(header.previous_timestamp_ms), hexToBytes(header.history_root)];
+  return concatBytes(commonFields, ...history);
+}
 
-  const previousTimestamp = encodeU64(header.previous_timestamp_ms);
-  const innerHash = hashBytes(
-    tag,
-    commonFields,
-    encodeU64(header.incarnation),
-    previousTimestamp,
-    hexToBytes(header.history_root),
+/** Returns the inputs of the outer hash of a header of format 2. */
+export function encodeSummary(header: Header): Uint8Array {
+  return concatBytes(
+    ...[header.round, header.timestamp_ms, header.previous_timestamp_ms].map(encodeU64),
+    encodeU8(Number(header.counted === header.sealed) + 2 * Number(isHandover(header))),
+    hexToBytes(header.results_root),
+    hashBytes(encodeTag(header.format_version, "header"), encodeHeader(header)),
   );
-  const flags = encodeU8(Number(header.counted === header.sealed) + 2 * Number(isHandover(header)));
-  const [round, timestamp] = [encodeU64(header.round), encodeU64(header.timestamp_ms)];
-  return bytesToHex(hashKeccak(tag, round, timestamp, previousTimestamp, flags, hexToBytes(header.results_root), innerHash));
+}
+
+export function hashHeader(header: Header): string {
+  const tag = encodeTag(header.format_version, "header");
+  return bytesToHex(header.format_version === 1 ? hashBytes(tag, encodeHeader(header)) : hashKeccak(tag, encodeSummary(header)));
 }
 
 /** The vote of a restart finalizes its base at height 0 of the new incarnation, in format 2 whatever that of the base. */

@@ -8,7 +8,7 @@ import { parsePriceCode } from "./price.js";
 import { type PairResult, REASONS, type Round } from "./schema.js";
 import { computeRoot, followPath, hashLeaf, hashNode } from "./tree.js";
 
-const GROUP_SIZE = 4;
+export const GROUP_SIZE = 4;
 const WORD_LENGTH = 32;
 /** A price word and two detail words. */
 const GROUP_LENGTH = 3 * WORD_LENGTH;

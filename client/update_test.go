@@ -1,0 +1,47 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/evm"
+)
+
+func TestUpdateProvesTheLatestRound(t *testing.T) {
+	t.Parallel()
+	network, pairs, options := newNetwork(3), []string{"btc/usd"}, evm.Options{IncludeKeys: true}
+	oracle := newClient(t, network, client.Options{}, startNode(t, network).URL)
+	expected, err := evm.NewUpdate(network.Rounds[3], network.Tip.Committee, pairs, options)
+	require.NoError(t, err)
+	update, err := oracle.GetUpdate(newContext(t), pairs, options)
+	require.NoError(t, err)
+	require.Equal(t, expected, update)
+
+	_, err = oracle.GetUpdate(newContext(t), []string{"NOPE-USD"}, options)
+	require.ErrorIs(t, err, client.ErrNotListed)
+	network.AdvanceClock(time.Minute)
+	_, err = oracle.GetUpdate(newContext(t), pairs, options)
+	require.ErrorIs(t, err, client.ErrStale)
+}
+
+func TestUpdateHasAValidCertificateDespiteALyingEndpoint(t *testing.T) {
+	t.Parallel()
+	network, pairs := newNetwork(5), []string{"BTC-USD"}
+	forged := cloneRound(t, network.Rounds[2])
+	forged.Certificate = network.Rounds[1].Certificate
+	oracle := newClient(t, network, client.Options{}, startRoundsNode(t, network, "/v1/rounds/2", forged), startNode(t, network).URL)
+	_, err := oracle.GetLatestRound(newContext(t))
+	require.NoError(t, err)
+	snapshot, err := oracle.GetRound(newContext(t), 2)
+	require.NoError(t, err)
+	require.Equal(t, forged.Certificate, snapshot.Certificate, "the history proof has replaced the certificate")
+
+	expected, err := evm.NewUpdate(network.Rounds[2], network.Tip.Committee, pairs, evm.Options{})
+	require.NoError(t, err)
+	update, err := snapshot.GetUpdate(newContext(t), pairs, evm.Options{})
+	require.NoError(t, err)
+	require.Equal(t, expected, update)
+}
