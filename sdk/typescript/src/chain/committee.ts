@@ -26,18 +26,11 @@ function checkUnique(field: string, values: string[]): void {
 
 /** Returns the listed and former pairs in the order of their IDs. In version 1, the ID of a pair is its index. */
 function listPairsById(document: CommitteeDocument): string[] {
-  const {
-    protocol_version: version,
-    pairs,
-    pair_ids: ids,
-    tolerances_bps: tolerances,
-    former_pairs: formerPairs,
-    bls_key_sum: keySum,
-  } = document;
-  if (version === 1 && (ids ?? tolerances ?? formerPairs ?? keySum) === undefined) return pairs;
-  if (version === 1 || ids?.length !== pairs.length || tolerances?.length !== pairs.length || keySum === undefined)
+  const { protocol_version: version, pairs, pair_ids: ids, tolerances_bps, former_pairs, bls_key_sum } = document;
+  if (version === 1 && (ids ?? tolerances_bps ?? former_pairs ?? bls_key_sum) === undefined) return pairs;
+  if (version === 1 || ids?.length !== pairs.length || tolerances_bps?.length !== pairs.length || bls_key_sum === undefined)
     throw new UnverifiableError(`pair_ids, tolerances_bps, former_pairs or bls_key_sum does not fit protocol_version ${version}`);
-  const entries = [...pairs.map((pair, index) => ({ pair, pair_id: ids[index] ?? 0 })), ...(formerPairs ?? [])];
+  const entries = [...pairs.map((pair, index) => ({ pair, pair_id: ids[index] ?? 0 })), ...(former_pairs ?? [])];
   entries.sort((left, right) => left.pair_id - right.pair_id);
   if (entries.some(({ pair_id }, index) => pair_id !== index))
     throw new UnverifiableError(`the committee's pair IDs are not 0 to ${entries.length - 1}, each once`);
@@ -45,13 +38,7 @@ function listPairsById(document: CommitteeDocument): string[] {
 }
 
 function hashCommittee(document: CommitteeDocument, pairsById: string[]): Uint8Array {
-  const {
-    protocol_version: version,
-    members,
-    pair_ids: ids = [],
-    tolerances_bps: tolerances = [],
-    former_pairs: formerPairs = [],
-  } = document;
+  const { protocol_version: version, members, pair_ids = [], tolerances_bps = [], former_pairs = [] } = document;
   const tag = encodeTag(version, "committee");
   const commonFields = concatBytes(
     encodeU16(version),
@@ -63,8 +50,8 @@ function hashCommittee(document: CommitteeDocument, pairsById: string[]): Uint8A
   if (version === 1) return hashBytes(tag, commonFields);
 
   const keySum = hexToBytes(document.bls_key_sum ?? "");
-  const listings = ids.map((id, index) => concatBytes(encodeU16(id), encodeU16(tolerances[index] ?? 0)));
-  const delistings = formerPairs.map((former) =>
+  const listings = pair_ids.map((id, index) => concatBytes(encodeU16(id), encodeU16(tolerances_bps[index] ?? 0)));
+  const delistings = former_pairs.map((former) =>
     concatBytes(encodeText(former.pair), encodeU16(former.pair_id), hexToBytes(former.committee_hash)),
   );
   const keyLeaves = members.map((member) => hashKeccak(encodeU64(member.weight), hexToBytes(member.bls_public_key)));

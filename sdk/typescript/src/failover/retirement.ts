@@ -10,7 +10,7 @@ import type { CertificateVerifier } from "./certificates.js";
 import type { EndpointSet } from "./hedging.js";
 
 /** A silent endpoint delays the client by this share of the checkpoint's age. The older that is, the likelier its keys have leaked. */
-const WAIT_SHARE_OF_AGE = 0.01;
+const WAIT_SHARE_OF_AGE = 0.005;
 
 /** A certified header, and the terms that lead to it. */
 interface Succession {
