@@ -213,3 +213,17 @@ test("the certificate of a restart proves a handover", async (context) => {
   const client = await resumeClient(context, [round1], [await startMockNode(context, rounds)], setClock(10));
   assert.equal((await client.getPrice("BTC-USD")).value, "10");
 });
+
+for (const [name, read] of Object.entries(pastReads))
+  test(`no proof replaces the certificate of a base that is a handover, in a ${name} of the next process`, async (context) => {
+    const handover = signRound(round1, 2, firstCommittee, { next: secondCommittee });
+    const rounds = [
+      round1,
+      signRestart(handover, 8, firstCommittee),
+      ...extendChain(handover, secondCommittee, listRounds(9, 11)),
+    ];
+    const url = await startMockNode(context, rounds.with(1, { ...handover, certificate: round1.certificate }));
+    const client = await resumeClient(context, rounds, [url], withoutRetries);
+    await assert.rejects(read(client, handover), { code: "unverifiable", message: /invalid signature/ });
+    await assert.rejects(client.getRounds(1, 3), { code: "unverifiable", message: /invalid signature/ });
+  });

@@ -170,7 +170,9 @@ export const checkpointSchema = v.strictObject({
   format_version: v.picklist([1, 2]),
   header: headerSchema,
   certificate: v.optional(certificateSchema),
-  terms: v.array(v.strictObject({ first_round: defineInteger(1), committee_hash: hashSchema })),
+  terms: v.array(
+    v.strictObject({ first_round: defineInteger(1), committee_hash: hashSchema, follows_base: v.optional(v.boolean()) }),
+  ),
   early_round: earlyRoundSchema,
   truncation: v.optional(
     v.strictObject({ base_round: defineInteger(), restart: defineInteger(1), lost_round: defineInteger(1) }),

@@ -56,7 +56,8 @@ async function verifyPage(verifier: Verifier, source: Source, rounds: Round[], s
     else {
       checkHash(round);
       checkExtends(child, round);
-      if (followsRestart(child) || isUncertified(round)) await verifier.certificates.verifyLink(round, source);
+      const isBase = followsRestart(child) || isUncertified(round) || verifier.trust.isHandoverBase(round);
+      if (isBase) await verifier.certificates.verifyLink(round, source);
     }
     child = round;
     const snapshot = isUncertified(round)

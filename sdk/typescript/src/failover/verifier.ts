@@ -63,7 +63,8 @@ export class Verifier {
 
   /** Verifies that `header` is certified and in the chain, and advances the checkpoint to it if it is newer. */
   async verifyHeader(header: HeaderAnswer, source: Source): Promise<void> {
-    if (await this.#proveMembership(header, source)) await this.certificates.verifyFinal(header, source);
+    const isMarkedBase = await this.#proveMembership(header, source);
+    if (isMarkedBase || this.trust.isHandoverBase(header)) await this.certificates.verifyFinal(header, source);
   }
 
   /** As `verifyHeader`, for a header that need not be the latest. One with the certificate of a restart is only in the chain. */
@@ -229,9 +230,11 @@ export class Verifier {
     if (answer.history !== undefined && next.hasHistoryRoot) next.addWindow(answer.history);
     if (trusted !== trust.newestHeader) return;
 
-    const newTerms = [...handovers, header]
-      .filter(isHandover)
-      .map(({ round, next_committee_hash }) => ({ first_round: round + 1, committee_hash: next_committee_hash }));
+    const newTerms = [...handovers, header].filter(isHandover).map((handover) => ({
+      first_round: handover.round + 1,
+      committee_hash: handover.next_committee_hash,
+      ...(isUncertified(handover) && { follows_base: true }),
+    }));
     const terms = newTerms.length > 0 ? [...trustedTerms, ...newTerms] : trustedTerms;
     const isHandoverDue = trusted.pending_committee_hash !== ZERO_HASH && header.round + 1 >= trusted.activation_round;
     if (trust.isStale || (isHandoverDue && first.next_committee_hash !== trusted.pending_committee_hash))

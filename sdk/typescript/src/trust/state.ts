@@ -180,6 +180,11 @@ export class TrustState {
     return this.#terms.findLastIndex((term) => term.first_round <= round);
   }
 
+  /** Reports whether `header` is a handover that only the certificate of a restart has proven. No history leaf marks such a base. */
+  isHandoverBase({ round }: Header): boolean {
+    return this.#terms.some((term) => term.follows_base === true && term.first_round === round + 1);
+  }
+
   /** Reports whether a loaded committee shows that `pair` was listed in `round` or earlier. */
   wasListed(pair: string, round: number): boolean {
     return this.#terms.some((term) => {
