@@ -131,6 +131,11 @@ func (s *Spec) buildNetwork(directory string) (*Network, error) {
 	if s.Format1Program != "" {
 		document.ProtocolVersion = chain.Format1
 	}
+	// The version is part of the network ID, so a devnet of an earlier release resumes with its own.
+	var existing chain.Genesis
+	if jsonfile.Read(manifest.GenesisFile, &existing) == nil && existing.Committee != nil {
+		document.ProtocolVersion = existing.Committee.ProtocolVersion
+	}
 	roleCounts := map[home.Role]int{}
 	for id, node := range s.Nodes {
 		name := fmt.Sprintf("%s-%d", node.Role, roleCounts[node.Role])
