@@ -58,3 +58,16 @@ test("30 concurrent last prices share their requests", async (context) => {
   await Promise.all(Array.from({ length: 30 }, () => assert.rejects(client.getLastPrice("BTC-USD"), lastPrice)));
   assert.ok(mock.requests.filter((request) => !request.startsWith("committees")).length <= 5, mock.requests.join(" "));
 });
+
+test("a pair that is listed again has the last price of its earlier listing", async (context) => {
+  const relisting = chain.createCommittee(41, ["NIL-USD", "BTC-USD"], delisting.hash);
+  const secondHandover = signRound(getItem(delistedChain, -1), 45, delisting, { next: relisting });
+  const rounds = [
+    ...delistedChain,
+    secondHandover,
+    ...extendChain(secondHandover, relisting, listRounds(46, 47, { price: null })),
+  ];
+  const client = await resumeClient(context, rounds, [await startMockNode(context, rounds)]);
+  await assert.rejects(client.getLastPrice("BTC-USD"), lastPrice);
+  await assert.rejects(client.getLastPrice("NIL-USD"), { code: "no_price", round: 47 });
+});

@@ -28,19 +28,20 @@ async function searchFormat1Rounds(reader: Reader, pair: string, unpriced: Snaps
   return undefined;
 }
 
-/** Returns the newest round up to `latest` that prices `pair` in its last listing, or undefined if it is proven that none does. */
-export async function findLastPricedRound(
-  reader: Reader,
-  pair: string,
-  latest: Snapshot,
-  signal: Signal,
-): Promise<Snapshot | undefined> {
+/** Returns the newest round up to `latest` that prices `pair`, in any of its listings, or undefined if it is proven that none does. */
+export async function findLastPricedRound(reader: Reader, pair: string, latest: Snapshot, signal: Signal) {
   const getRound = async (round: number | undefined) =>
     round === undefined ? undefined : reader.getRound(round, selectResult(pair), signal);
-  const lastListed = latest.isListed(pair)
-    ? latest
-    : await getRound(await reader.listings.findLastListedRound(latest.header, pair, signal));
-  if (lastListed === undefined || isPriced(lastListed, pair)) return lastListed;
-  if (lastListed.header.format_version === 1) return searchFormat1Rounds(reader, pair, lastListed, signal);
-  return getRound(lastListed.getHistoricalResult(pair).lastPricedRound);
+  const searchListing = async (last: Snapshot) => {
+    if (isPriced(last, pair)) return last;
+    if (last.header.format_version === 1) return searchFormat1Rounds(reader, pair, last, signal);
+    return getRound(last.getHistoricalResult(pair).lastPricedRound);
+  };
+
+  for (let last: Snapshot | undefined = latest; last !== undefined;) {
+    const priced = last.isListed(pair) ? await searchListing(last) : undefined;
+    if (priced !== undefined) return priced;
+    last = await getRound(await reader.listings.findLastListedRound(last.round, pair, signal));
+  }
+  return undefined;
 }

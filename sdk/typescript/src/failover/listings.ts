@@ -56,11 +56,15 @@ export class Listings {
     });
   }
 
-  /** Returns the last round before `header` that lists `pair`, or undefined if none does. The loaded committee of `header` must not list it. */
-  async findLastListedRound(header: Header, pair: string, signal: Signal): Promise<number | undefined> {
-    if (!this.verifier.trust.committees.get(header.committee_hash)?.formerPairs.has(pair))
-      await this.loadVersion1Committees(signal);
-    return this.#listDelistings(header).get(pair);
+  /** Returns the last round of the newest listing of `pair` that ended before `round`, or undefined if there is none. */
+  async findLastListedRound(round: number, pair: string, signal: Signal): Promise<number | undefined> {
+    for (const term of this.verifier.trust.terms.filter(({ first_round }) => first_round <= round).reverse()) {
+      const committee = await this.#getCommittee(term.committee_hash, signal);
+      if (committee.pairIndexes.has(pair)) continue;
+      if (!committee.formerPairs.has(pair)) await this.loadVersion1Committees(signal);
+      return this.#listDelistings(term.first_round, committee).get(pair);
+    }
+    return undefined;
   }
 
   /** Takes a verified `header`. It lacks a pair whose only committees are of version 1, and that no endpoint supplies. */
@@ -79,23 +83,23 @@ export class Listings {
       );
     for (const pair of next.pairs)
       if (!listings.has(pair)) listings.set(pair, { pair, status: "pending_listing", effectiveRound });
-    for (const [pair, lastListedRound] of this.#listDelistings(header))
+    for (const [pair, lastListedRound] of this.#listDelistings(header.round, committee))
       if (!listings.has(pair)) listings.set(pair, { pair, status: "delisted", lastListedRound });
     return [...listings.values()];
   }
 
-  /** Returns the last round before the term of `header` that lists each pair, as far as the loaded committees show it. */
-  #listDelistings(header: Header): Map<string, number> {
+  /** Returns the last round before the term of `round` that lists each pair, as far as its `committee` and the loaded ones show. */
+  #listDelistings(round: number, committee: Committee): Map<string, number> {
     const { terms, committees } = this.verifier.trust;
     const lastRoundsByCommittee = new Map<string, number>();
     const lastRoundsByPair = new Map<string, number>();
     for (const [index, { committee_hash: hash }] of terms.entries()) {
       const lastRound = (terms[index + 1]?.first_round ?? Infinity) - 1;
-      if (lastRound >= header.round) break;
+      if (lastRound >= round) break;
       lastRoundsByCommittee.set(hash, lastRound);
       for (const pair of committees.get(hash)?.pairs ?? []) lastRoundsByPair.set(pair, lastRound);
     }
-    for (const [pair, { committee_hash: hash }] of committees.get(header.committee_hash)?.formerPairs ?? []) {
+    for (const [pair, { committee_hash: hash }] of committee.formerPairs) {
       const lastRound = lastRoundsByCommittee.get(hash);
       if (lastRound !== undefined) lastRoundsByPair.set(pair, lastRound);
     }

@@ -6,6 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import type { TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 
 export interface DevnetNode {
@@ -20,7 +21,7 @@ export interface Devnet {
   genesisFile: string;
   getNode: (name: string) => DevnetNode;
   /** Stops every process, and resumes the network with the current release. */
-  resume: () => Promise<void>;
+  resume: (downtimeMs: number) => Promise<void>;
   runCommand: (...parameters: string[]) => Promise<string>;
   /** Proposes a committee with the flags `changes`, and approves it on the first three validators. */
   approveChange: (...changes: string[]) => Promise<void>;
@@ -63,14 +64,16 @@ export async function startDevnet(context: TestContext, flags: string, release?:
       return exitEvent;
     };
     for await (const line of createInterface(child.stdout)) if (/^round \d+ verified/.test(line)) break;
+    assert.ok(!child.stdout.readableEnded, "the devnet exited before its first round");
     child.stdout.resume();
     const text = await readFile(join(directory, "devnet/manifest.json"), "utf8");
     return JSON.parse(text) as { genesis_file: string; nodes: DevnetNode[] };
   };
 
   let manifest = await startProcesses(...flags.split(" "));
-  const resume = async () => {
+  const resume = async (downtimeMs: number) => {
     await stopProcesses();
+    await setTimeout(downtimeMs);
     binary = currentBinary;
     manifest = await startProcesses();
   };
