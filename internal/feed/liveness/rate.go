@@ -1,5 +1,10 @@
 package liveness
 
+import (
+	"slices"
+	"sort"
+)
+
 // maxImpliedRateRatio bounds the distance between any sides of a direct and a converted book that imply a rate.
 const maxImpliedRateRatio = 1.001
 
@@ -15,6 +20,18 @@ type Rate struct {
 	IsContinued bool
 	// ImpliedAt is the time up to which the direct and the converted quotes of some pair are known to have implied the rate, or zero.
 	ImpliedAt Instant
+
+	// breakpoints are the sorted instants at which the history of any term changes. pasts has one more element, and caches
+	// the past since any instant between two of them, which every converted quote of a sample needs several times.
+	breakpoints []Instant
+	pasts       []ratePast
+}
+
+// ratePast describes a rate since some instant. Its zero value has yet to be computed.
+type ratePast struct {
+	valueRange interval
+	// moves and movesWithNarrowing are the results of Rate.measureMoves.
+	moves, movesWithNarrowing interval
 }
 
 // Agreement holds the last bounds of a rate that enough vendors supported. Its zero value means none.
@@ -26,6 +43,7 @@ type Agreement struct {
 // FuseRate computes r from r.Terms, and returns the agreement to pass to the next sample.
 func (r *Rate) FuseRate(limits PairLimits, last Agreement) Agreement {
 	r.prepareTerms(limits)
+	r.collectBreakpoints()
 	for index := range r.Terms {
 		if t := &r.Terms[index]; t.isEvidence() {
 			r.Vendors |= t.Vendors
@@ -53,16 +71,48 @@ func (r *Rate) continueRate(last Agreement) {
 	}
 }
 
-// findRange bounds all values that r has had after since.
-func (r *Rate) findRange(since Instant) interval {
-	return r.bounds.computeHull(r.selectBounds(func(t *Term) interval {
-		outward, _ := t.measureSides(since)
-		return t.bounds.computeHull(t.book.multiplyBy(outward))
-	}))
+// collectBreakpoints lists every instant with which Term.measureMoves compares its argument.
+func (r *Rate) collectBreakpoints() {
+	r.breakpoints = nil
+	for index := range r.Terms {
+		if t := &r.Terms[index]; t.hasBook() {
+			r.breakpoints = append(r.breakpoints, t.moves.startedAt, t.moves.gapEnd)
+			for _, recorded := range t.sides {
+				r.breakpoints = append(r.breakpoints, recorded.until)
+			}
+		}
+	}
+	slices.Sort(r.breakpoints)
+	r.pasts = make([]ratePast, len(r.breakpoints)+1)
 }
+
+// findPast follows FuseRate.
+func (r *Rate) findPast(since Instant) *ratePast {
+	past := &r.pasts[sort.Search(len(r.breakpoints), func(index int) bool { return r.breakpoints[index] > since })]
+	if past.valueRange == (interval{}) {
+		past.valueRange = r.bounds.computeHull(r.selectBounds(func(t *Term) interval {
+			outward, _ := t.measureSides(since)
+			return t.bounds.computeHull(t.book.multiplyBy(outward))
+		}))
+		width := past.valueRange.getWidth()
+		past.moves, past.movesWithNarrowing = r.computeMoves(since, false, width), r.computeMoves(since, true, width)
+	}
+	return past
+}
+
+// findRange bounds all values that r has had after since.
+func (r *Rate) findRange(since Instant) interval { return r.findPast(since).valueRange }
 
 // measureMoves returns the largest Term.measureMoves among the books of r that no current book refutes.
 func (r *Rate) measureMoves(since Instant, includesNarrowing bool) interval {
+	if includesNarrowing {
+		return r.findPast(since).movesWithNarrowing
+	}
+	return r.findPast(since).moves
+}
+
+// computeMoves limits each move to the factor maxMove.
+func (r *Rate) computeMoves(since Instant, includesNarrowing bool, maxMove float64) interval {
 	moves, currentMoves := noMove, unbounded
 	for index := range r.Terms {
 		t := &r.Terms[index]
@@ -77,8 +127,7 @@ func (r *Rate) measureMoves(since Instant, includesNarrowing bool) interval {
 	if moves = moves.computeIntersection(currentMoves); moves == noMove {
 		return moves
 	}
-	width := r.findRange(since).getWidth()
-	return moves.computeIntersection(interval{width, width})
+	return moves.computeIntersection(interval{maxMove, maxMove})
 }
 
 // FindImpliedAt returns Rate.ImpliedAt for the pair of the last FuseTerms.
