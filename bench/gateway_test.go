@@ -134,7 +134,8 @@ func newExpectedRound(b *testing.B, genesis *chain.Genesis, round *chain.Round) 
 	require.NoError(b, round.Verify(genesis.NetworkID(), committee))
 	header, err := json.Marshal(chain.NewCertifiedHeader(round))
 	require.NoError(b, err)
-	expected, tree := expectedRound{header: header[:len(header)-1]}, chain.NewResultTree(round.Header.FormatVersion, committee, round.Results)
+	expected := expectedRound{header: header[:len(header)-1]}
+	tree := chain.NewResultTree(round.Header.FormatVersion, committee, round.Results)
 	for index, pair := range committee.Pairs {
 		result := schema.NewPairResult(pair, round.Results[index])
 		result.MerklePath = tree.Path(index)

@@ -15,7 +15,8 @@ import (
 
 func TestProbesFailIfNothingIsRefused(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(writer, `{"format_version": 2, "hash": "%s", "prices": [{"pair": "BTC-USD", "status": "no_price", "reason": "no_sources"}]}`,
+		fmt.Fprintf(writer,
+			`{"format_version": 2, "hash": "%s", "prices": [{"pair": "BTC-USD", "status": "no_price", "reason": "no_sources"}]}`,
 			(&chain.Header{FormatVersion: chain.FormatVersion}).Hash())
 	}))
 	defer server.Close()

@@ -14,7 +14,10 @@ import (
 )
 
 // The formats of headers and committees.
-const Format1, Format2 = 1, 2
+const (
+	Format1 = 1
+	Format2 = 2
+)
 
 // Bytes is a byte string that is hex in JSON.
 type Bytes []byte

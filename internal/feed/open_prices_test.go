@@ -79,26 +79,28 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 		},
 	} {
 		t.Run(bugID, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				g := startGapTest(t, getQuote)
-				price := g.sampleAt(ambiguousFaultAt + gapPeriod)
-				if bugID == "KE9" {
-					requirePrice(t, 0, price)
-					knownbug.ExpectFailure(t, bugID, findPriceError(g.feed.Inspect().Pairs[0].LowerBound, 85))
-					return
-				}
-				if bugID == "KE8" {
-					requirePrice(t, 0, price)
-					requireBounds(t, g.feed, 85, 2000)
-					return
-				}
-				knownbug.ExpectFailure(t, bugID, findPriceError(price, 85))
-				require.InDelta(t, 100, price.Float64(), 0.11, "the price is the last one before the fault")
-				if bugID == "KE3" || bugID == "KE5" {
-					require.GreaterOrEqual(t, *g.feed.Inspect().Pairs[0].EvidenceAgeMs, gapPeriod.Milliseconds())
-				}
-			})
+			synctest.Test(t, func(t *testing.T) { checkAmbiguousInput(t, bugID, getQuote) })
 		})
+	}
+}
+
+func checkAmbiguousInput(t *testing.T, bugID string, getQuote ambiguousInput) {
+	g := startGapTest(t, getQuote)
+	price := g.sampleAt(ambiguousFaultAt + gapPeriod)
+	if bugID == "KE9" {
+		requirePrice(t, 0, price)
+		knownbug.ExpectFailure(t, bugID, findPriceError(g.feed.Inspect().Pairs[0].LowerBound, 85))
+		return
+	}
+	if bugID == "KE8" {
+		requirePrice(t, 0, price)
+		requireBounds(t, g.feed, 85, 2000)
+		return
+	}
+	knownbug.ExpectFailure(t, bugID, findPriceError(price, 85))
+	require.InDelta(t, 100, price.Float64(), 0.11, "the price is the last one before the fault")
+	if bugID == "KE3" || bugID == "KE5" {
+		require.GreaterOrEqual(t, *g.feed.Inspect().Pairs[0].EvidenceAgeMs, gapPeriod.Milliseconds())
 	}
 }
 

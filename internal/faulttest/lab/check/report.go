@@ -237,8 +237,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 		r.CPUMsPerRound.P50, r.CPUWaitMsPerRound.P50, r.SentBytesPerRound.P50/1000, r.PeakRSSMB.Max)
 	printRow("clients", "%d reads, %d errors, p99 %.1f ms", r.Reads, r.ReadErrors, r.ReadLatencyMs.P99)
 	if r.RemarginMs.Count > 0 {
-		printRow("liquidations", "%d, of which %d wrongful; %d missed, %d at 200 bps; %d rounds re-margined in at most %.0f ms", r.Liquidations,
-			r.WrongfulLiquidations, r.MissedLiquidations, r.MissedAt200Bps, r.RemarginMs.Count, r.RemarginMs.Max)
+		printRow("liquidations", "%d, of which %d wrongful; %d missed, %d at 200 bps; %d rounds re-margined in at most %.0f ms",
+			r.Liquidations, r.WrongfulLiquidations, r.MissedLiquidations, r.MissedAt200Bps, r.RemarginMs.Count, r.RemarginMs.Max)
 	}
 	var firings, violations []string
 	for _, behavior := range slices.Sorted(maps.Keys(r.BehaviorFirings)) {
