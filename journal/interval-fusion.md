@@ -4,7 +4,7 @@
 
 A validator reported one exact price or nothing. A crash with spreads of 150 bps had no price, dispersed venues gave wrong ones, and each fix added
 an exception to the vote. [The manual](../docs/sampling.md#rules) has the new rules and figures. The dating of quotes is unchanged.
-All figures are in virtual time. Rules were tuned on network seed 1, random seeds 5000 to 5199 and the regression tests; the manual uses seeds from 770001.
+All figures are in virtual time. Rules were tuned on network seed 1, random seeds 5000 to 5199 and the regression tests; the manual uses seeds from 880001, and its first version those from 770001.
 
 ## A frozen price must still take a third of the weight
 
@@ -38,13 +38,29 @@ About 700 of each count came from a book that returned to its first observation 
 Moving the estimate toward the middle of the bounds by up to 8 or 25 bps raised the freeze's firm share from 91.3% to 93.8% and 94.4%. With 15 bps it
 caused a price 66 bps off in the random faults, and raised one validator's p99 error from 3.6 to 14 bps. It was dropped, and the target of 95% is missed.
 
+### What limits the firm share
+
+Seed 880003, 100 pairs and 20 rounds of the freeze, with five random vendors each. The last two rows are unsafe, and only show the ceiling.
+
+| Moves of books that still agree | Firm | Beside an abstaining third | At real update rates |
+|---|--:|--:|--:|
+| **Refuted by a current quote** | 86.4% | 65.8% | 80.7% |
+| Refuted by any later order (seed 300995 is wrong again) | 88.0% | 68.9% | 84.9% |
+| Ignored | 91.0% | 77.1% | 90.1% |
+| No widening of any kind | 91.2% | 77.1% | 90.3% |
+
+Nearly all that widening costs comes from the steps of wide books. Without any, 9% of the pairs still lack two live books within 50 bps of the
+estimate, so no rule about moves reaches 95%. The targets of 75% and 85% need the third row, which ignores the only sign of a move beside frozen narrow books.
+All three targets are missed on the whole hour of this seed: 88.9%, 68.7% and 78.6%. Seed 770003 had met the second, with 77.3%.
+
 ## Dispersion
 
 | Rule | Wrong firm prices of 2,000, same five vendors |
 |---|--:|
 | Cover the books if two vendors disagree in the pair | 76 |
 | Also reach every book while three vendors disagree in many pairs | 23 |
-| **Cover their midpoints instead** | 1 of 4,000, on new seeds (SO281) |
+| Cover their midpoints instead | 1 of 4,000, on new seeds ([SO281](bug-SO281-same-dispersed-vendors.md)) |
+| **Also require a width of 16 times the books' gap, up to 2%** | 0 of 4,000, on further new seeds |
 
 Wide books overlap by chance, so one pair cannot show dispersion. A count across pairs therefore remains (`vendorerrors.go`), although the aim was to
 delete all of them. It also keeps the exemption of a vendor with outliers or noise in 8 pairs, without which that vendor widens every quiet pair.
@@ -56,6 +72,13 @@ Always moving the estimate into the widened intervals let a wrong vendor's small
 Fusion needs a book's extremes since any instant, and the old path had a resolution of 20 bps. The prototype kept four monotonic lists, 800 bytes that every
 reading copied. Now one append-only list of up to 24 spans is shared with the readings, and halved by merging the cheapest neighbors. `quotes.bin` has
 version 4. Earlier paths become spans, with any price possible before their start.
+
+## The cost of a rate
+
+Every converted quote asks for its rate's range and moves since its own date, once for each other book. A sample of 400 pairs from three converted
+sources took 5.6 to 7.3 ms, where the vote took 0.6 to 1.1. Those answers change only at the instants in the rate's own history, so they are now cached
+for each interval between two of them: 1.4 to 1.6 ms, in three alternating runs on a loaded machine. The certified results of the depeg scenario are unchanged.
+Without a conversion a sample takes 1.0 to 1.6 ms under that load, and took 0.5 to 0.9.
 
 ## Smaller findings
 

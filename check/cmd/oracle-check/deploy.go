@@ -46,7 +46,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.DurationSliceVar(&options.Periods, "periods", []time.Duration{30 * time.Second, 3 * time.Second}, "the period of each network")
 	flags.DurationVar(&genesisDelay, "genesis-delay", time.Minute, "time from now until the genesis time")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the market and of the faults' hosts")
-	flags.StringVar(&options.Schedule, "schedule", "full", "full (19 minutes), short (10 minutes) or a schedule file")
+	flags.StringVar(&options.Schedule, "schedule", "full", "full (20 minutes), short (11 minutes) or a schedule file")
 	flags.StringVar(&oldProgram, "old-oracle", "", oldProgramUsage)
 	flags.StringVar(&programDirectory, "programs", "", programsUsage)
 	return command
