@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -50,9 +51,25 @@ func TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice(t *testing.T) {
 		for number := c.requireProgress(all...).Header.Round; number >= firstRound; number-- {
 			round, code := c.waitForAnswer(0, number)
 			require.NotNil(c.t, round, "round %d is %s", number, code)
-			for _, price := range round.Prices {
-				require.Equal(c.t, schema.StatusPriced, price.Status, "%s in round %d: %+v", price.Pair, number, price)
+			for pair, price := range round.Prices {
+				if price.Status != schema.StatusPriced {
+					c.t.Fatalf("%s in round %d is %s; reports by member: %v", price.Pair, number, price.Reason, c.describeReports(number, pair))
+				}
 			}
 		}
 	})
+}
+
+// describeReports returns the estimate and bounds of each counted member for the pair with that index.
+func (c *cluster) describeReports(number uint64, pair int) map[int]string {
+	response, err := c.recorder.httpClient.Get(fmt.Sprintf("%s/v1/rounds/%d/reveals", c.Manifest.Nodes[0].APIURL, number))
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	var transcript schema.Transcript
+	require.NoError(c.t, json.NewDecoder(response.Body).Decode(&transcript))
+	reports := map[int]string{}
+	for _, reveal := range transcript.Reveals {
+		reports[reveal.Member] = fmt.Sprint(reveal.Prices[pair], reveal.Bounds[pair])
+	}
+	return reports
 }

@@ -30,6 +30,7 @@ func newOKToStopCommand() *cobra.Command {
 		Short: "Check that stopping a running validator costs no round and no price",
 		Long: "Recompute the newest round without this member, and without each member that is absent, fenced, or has restarted\n" +
 			"since it sampled. The exit status is 0 if the others are a quorum, and every pair keeps its price and its bounds.\n" +
+			"Pairs that always depend on this member need --max-uncertain-pairs or --max-lost-pairs.\n" +
 			"The command stops and reserves nothing, so operators must agree on an order.",
 		Example: "  oracle ok-to-stop --home /var/lib/oracle --wait 10m && sudo systemctl restart oracle",
 		Args:    cobra.NoArgs,
