@@ -11,3 +11,6 @@
 **Fix.** It also needs every round below its log's start and, if the handshake ends at a price height, that height's round. The script passes, and with `--wipe` 0 of 83 attempts regressed.
 
 **Cost.** A node that restarts during a price height is stale until that height is decided.
+
+**With restarts.** The script showed it again in 3 of 12 and 3 of 18 attempts. If the quorum needs the fenced node, a restart continues from that round without its certificate. The node had moved past the
+price height, so it counted as recovered, and its latest *certified* round was the one before. It now also waits for a certified round after such a base (`TestNodeThatLostAServedRoundIsNotRecoveredByItsUncertifiedBase`).

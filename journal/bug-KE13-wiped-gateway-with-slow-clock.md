@@ -1,18 +1,23 @@
 # KE13: a wiped gateway with a slow clock served an older round as fresh
 
-- **State:** fixed
+- **State:** fixed, with one assumption: an upstream that lags does not also misreport the members' clock to a gateway whose own clock is slow
 - **Found by:** an earlier review (a model)
-- **Test:** `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale`, `TestStartedGatewayIsFreshFromTheRoundAtTwiceTheSkew` (`internal/gateway`)
+- **Test:** `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale`, `TestWipedGatewayServesALaggingUpstreamAsStale`, `TestStartedGatewayIsFreshFromTheNextRound` (`internal/gateway`)
 
 **Cause.** A started gateway waited for the round that its own clock had scheduled, but may have served a later one.
 
-**Fix.** It stays stale until it has the round that is scheduled twice `max_clock_skew` after its start. One skew, which the journal had
+**First fix.** It stayed stale until it had the round that is scheduled twice `max_clock_skew` after its start. One skew, which the journal had
 proposed, fails the test: the quorum can be ahead while the gateway is behind. An intact disk is not exempt, because an old copy looks the
 same.
 
-The first fix exempted a gateway whose clock precedes round 1, and so left the case open in a network's first 30 s. That exception is deleted.
+An earlier version exempted a gateway whose clock precedes round 1, and so left the case open in a network's first 30 s. That exception is deleted.
 No cheaper rule exists: a lagging upstream can deliver round 1 exactly on a slow gateway's schedule.
 
-**Cost.** After each start, a gateway marks latest values stale and fails `/readyz` for up to 30 s, or 60 s with opposite skews. That includes
-the gateway of a new devnet, unless it starts 30 s before round 1. The SDKs and commands return those prices. The check's `freshness` row allows
-that interval while the gateway reports `syncing`; at a launch, it counts from the gateway's first answer.
+That cost 30 s of stale prices after every start: 28.5 s in one run on a devnet with a period of 2 s.
+
+**Present rule.** The gateway waits for the first round that is due after its start, by its own clock and by the members' clock as a recovered upstream reports it, and never beyond twice the skew.
+In 16 starts on that devnet, half with an empty disk, it was fresh after 0.05 to 2.12 s (median 0.87 s, under load). The excess over a period is the time in which a round is certified.
+
+**What this gives up.** Let the gateway's clock be d behind the members, and let every upstream that answers lag by d and report a clock that is d behind too.
+The gateway then receives the same bytes, at the same readings of its clock, as on a healthy network with a correct clock. It must serve fresh prices within a period there, so it does here.
+After a lost disk, it can thus serve as fresh a round that is up to d older than one that it has served. One current upstream prevents that, and an SDK refuses a round below its own newest one.

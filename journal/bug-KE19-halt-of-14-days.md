@@ -2,7 +2,7 @@
 
 - **State:** assumption. After a halt or outage of 14 days, each node needs a new checkpoint or `--trust-expired-checkpoint`.
 - **Found by:** an earlier review (a model)
-- **Test:** `TestKnownGatewayDoesNotResumeAfterAHaltBeyondTheAgeLimit` (`internal/gateway`)
+- **Test:** `TestRunningGatewayDoesNotExtendAnExpiredChain` (`internal/gateway`), `TestRunningValidatorDoesNotExtendAnExpiredChain` (`internal/node`)
 
 **Cause.** A node sees the same messages after 14 days of halt as after 14 days of isolation, when leaked keys of a retired committee answer.
 Resuming by itself would trade the halt for a forged chain.

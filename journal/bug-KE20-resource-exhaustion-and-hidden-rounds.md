@@ -1,6 +1,6 @@
 # KE20: resource exhaustion, and endpoints that hide rounds
 
-- **State:** partly fixed. If every endpoint hides newer rounds, an older one passes as the latest until it is stale. One client's requests can delay those of others at a validator's request rate.
+- **State:** partly fixed. If every endpoint hides newer rounds, an older one passes as the latest until it is stale.
 - **Found by:** a reviewer of the clients and nodes (a model)
 - **Test:** `TestOneAddressCannotTakeAllConnectionsOrSubscribers` (`internal/api`), `TestLatestReadAsksOtherEndpointsForAnOverdueRound`, and the expected failure `TestKnownOnlyEndpointHidesNewRounds` (`client`)
 
@@ -22,3 +22,13 @@ While a round is overdue, each endpoint gets one poll every 1 to 3 s, for which 
 **Not attempted, and without a test.** A flood of urgent requests; TypeScript's soft memory bound, and its 0.3 s block at 16,384 pairs.
 
 A hidden newer last price is [KE20b](bug-KE20b-hidden-last-price.md).
+
+## Nodes
+
+At a validator's request rate, 250 pollers of one address delayed another address's latest price by 250 ms, in virtual time. The due tokens now go to the addresses in turn, which makes that at most 2 ms
+(`TestRequestsOfOneAddressDelayAnotherByOneToken`, `internal/api/httpserver`). The same queue holds the urgent requests.
+
+A cap on each address's waiting requests was rejected by argument: behind one proxy, it would halve the share of latest values beside a flood of history. Reserving the token on arrival keeps that share.
+Reads of history still share one queue per class, and no promise bounds their delay.
+
+A gateway whose upstreams all hide a round is in the position of such a client, and marks its own latest round as stale at the same age.

@@ -1,8 +1,8 @@
 # KE25: smaller status errors
 
-- **State:** partly fixed. A snapshot can call a delisted pair unlisted if the list of pairs is late or omits it, or in a TypeScript view or subscription of all pairs, and a gateway's alert for unpriced pairs fires in its first weekend and on holidays.
+- **State:** partly fixed. A snapshot can call a delisted pair unlisted if the list of pairs is late or omits it, or in a TypeScript view or subscription of all pairs.
 - **Found by:** reviewers of the clients and nodes (models)
-- **Test:** `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`, `TestFirstSnapshotKnowsTheDelistingsBeforeTheCheckpoint` (`client`), "a first whole round knows ..." (`sdk/typescript/test/delistings.test.ts`), `TestReadOfALostCommitteeStartsTheRepairOfItsHandover`, `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`); expected failures: `TestKnownSnapshotCallsADelistedPairUnknownWhileTheListOfPairsHangs` (`client`), "known: a subscription to all pairs ...", and the last case of `deploy/alerts_test.yml`
+- **Test:** `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`, `TestFirstSnapshotKnowsTheDelistingsBeforeTheCheckpoint` (`client`), "a first whole round knows ..." (`sdk/typescript/test/delistings.test.ts`), `TestReadOfALostCommitteeStartsTheRepairOfItsHandover`, `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`); expected failures: `TestKnownSnapshotCallsADelistedPairUnknownWhileTheListOfPairsHangs` (`client`), "known: a subscription to all pairs ..."
 
 Fixed: a read that begins after a halt no longer shares an earlier, stale answer, which costs a joined read a second request during a halt. A Go view learns earlier delistings. A gateway that started at a checkpoint indexes the committees that it backfills (SE11).
 
@@ -15,6 +15,10 @@ A miss by hash alone now wakes a task that follows `previous_hash` from the acti
 Open:
 - A snapshot still says `ErrNotListed`, which is true, if that list is late or omits the delisting, as it does for a pair that is listed again. An unbounded wait was tried: a hung `/v1/pairs` then stalled the latest round for 5 s, against Isolation.
 - So does a TypeScript view or subscription without a selection of pairs. The same wait broke two of its tests, one of which requires that a view sends nothing but its stream, and was undone.
-- `OraclePairsUnpriced` fires falsely in a gateway's first weekend and on holidays. A closed market and failed sources certify the same `no_price`, and a gateway knows no trading hours.
 
-These break no promise, and have no test. A validator that starts at a checkpoint fetches no earlier handovers, as the manual says. The systemd units have never run under systemd. A gateway that restarts in a halt stays `syncing` on purpose (KE13).
+These break no promise, and have no test. The systemd units have never run under systemd. A gateway that restarts in a halt stays `syncing` on purpose (KE13).
+
+## Nodes
+
+`OraclePairsUnpriced` fired falsely in a gateway's first weekend and on holidays, because a closed market and failed sources certified the same `no_price`. Format 2 certifies the reason,
+which `oracle_pair_no_price` has as a label, so the alert no longer guesses from a week of metrics (the last case of `deploy/alerts_test.yml`).

@@ -15,3 +15,13 @@ A second review (a model) confirmed it. No timestamp helps, because the same key
 The hash links of KE18 do not help either. They show which branch the client's current committee extends, which is the same in both executions.
 
 **Bound.** Keys that retired over 14 days ago raise no alarm, and no retired keys certify a current price for a client that has seen the handover.
+
+## Nodes
+
+Nodes keep the alarm for keys that retired under 14 days ago. Ignoring them was considered, and would turn this halt into a wrong price.
+
+Let a gateway follow committee A's handover to B in real time, and later be shown A's handover to X. In one run, B is genuine and A's leaked keys have forged X. In the other, the gateway was cut off from
+its honest upstreams, A's leaked keys fed it B on schedule, and X is genuine. It receives the same bytes at the same times. In the second run it serves forged prices beside an honest upstream, so it must stop in both
+(`TestSecondHandoverOfARetiredCommitteeStopsLatestValuesOnEitherBranch`, `internal/gateway`).
+
+The indistinguishable run is a forged one, not a healthy one. So this needs the assumption that a quorum of each committee keeps its keys secret for 14 days after its term. Nobody but its author, a model, has checked this section.

@@ -1,8 +1,8 @@
 # KP8: the chain stalls while the quorum needs a member that is far behind
 
-- **State:** partly fixed. Rounds resume only after that member has fetched every missing round, which can take longer than a period.
+- **State:** fixed
 - **Found by:** a reviewer of the protocol (a model)
-- **Test:** `TestNeededMemberCatchesUp600RoundsWithinAPeriod`, and the expected failure `TestKnownCatchUpOfANeededMemberExceedsAPeriod` (`internal/faulttest/sim`); `TestStalledRoundAllowsLargeResponsesWithoutLargeTranscripts` (`internal/protocol/blocksync`)
+- **Test:** `TestNeededMemberCatchesUp1500RoundsWithinAPeriod`, `TestFixedSeeds` (`internal/faulttest/sim`); `TestNeededMemberThatIsFarBehindVotesAndBackfills` (`internal/node`); `TestFalseJumpIsRefused` (`internal/protocol/blocksync/verification`)
 
 **Symptom.** In the simulator, at a period of 3 s and 400 pairs, a needed member that was 600 rounds behind stalled the chain for 9.8 s.
 
@@ -14,6 +14,10 @@ Within budget the timely members are such a quorum, so faulty members cannot lif
 
 **Wrong guess.** The first version treated such a round as not in progress. By the code, that also restores the transcripts of the last 64 rounds, up to 2 MB each, and would have lengthened the stall at 4,000 pairs.
 
-**What remains.** No rate suffices for every distance. Voting needs only the handovers and the tip, but that requires a store with a gap, which was not built.
+**Fix of the first cause.** No rate suffices for every distance. From 128 rounds behind, a member asks for the handovers, the newest round and a proof of its own tip in that round's history.
+It votes at once, and backfills the gap afterwards. In the simulator it reaches the tip after 0.64 s from 600 rounds behind and 0.65 s from 1,500; with the jump disabled, after 2.4 s and 5.8 s.
+The chain resumes 3.97 s after its start at any of these lags, and also at a lag of 2 rounds, because the fence covers the round that is due at the start.
+
+A chain whose newest round has format 1 has no history root, so a member still fetches those rounds one by one.
 
 **Cost.** When the quorum returns, one response of 1 MiB can precede the own votes, which is 84 ms at 100 Mbit/s.

@@ -2,7 +2,7 @@
 
 **Problem.** Validators, gateways and `oracle restore` each had their own repair, bootstrap and comparison of chains. Validators fetched no earlier handovers (OP103), and voted only after fetching every missed round (KP8).
 
-**Decision.** `internal/historysync` has one `Source` interface, over peers and HTTP. The options below were compared by argument; none was timed.
+**Decision.** `internal/historysync` has one `Source` interface, over peers and HTTP. The options in this table were compared by argument.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -16,3 +16,36 @@ A jump passes over the rounds that a fork search compares, so the search also co
 The fork search runs before a truncation, so that a later restart hides no real fork.
 
 **If no node has the earliest rounds,** nobody can compute the first history root, and the chain cannot continue in format 2. Zero leaves would need an agreement on where they end, which no certificate covers. Operators keep the previous release, and launch a new network.
+
+## What the first complete tests found
+
+| Symptom | Cause |
+|---|---|
+| A gateway served a round that only a lying upstream had | A false alarm. The test changed `Result.Price`, which format 2 derives from the estimate and does not encode, so the forgery was the genuine round |
+| A wiped gateway served a lagging upstream as fresh | The fixture dated the start 30 s earlier, to cancel the former wait. [KE13](bug-KE13-wiped-gateway-with-slow-clock.md) states what the new rule gives up |
+| Old transcripts arrived a minute late | Only a stream woke their backfill, and a truncation did not reset it. It now follows the store |
+| History leaves after an upgrade, and a base's certificate, arrived a minute late | Each task had found no work at the start. A new format, incarnation or committee now wakes them |
+| A validator served an older round as fresh | [HI2](bug-HI2-older-round-served-as-fresh.md), through an uncertified base |
+| A validator stayed on a dropped branch | [HI8](bug-HI8-validator-lacks-the-base.md), still open |
+
+Random simulations last under 20 rounds, so none reached a jump of 128. The request now names its lowest target, and half of the seeds use 2. Of 5,881 such seeds, none with a jump
+(1,031 in all) broke an invariant. The simulator's backfill is a model that copies linked rounds; the real one runs in the tests of `node` and `gateway`.
+
+## Speed
+
+`BenchmarkCatchUp` of `node` and `gateway`: 4,000 rounds of 120 members and 400 pairs, on loopback, with `GOMAXPROCS=6`. Three alternating runs, at a load average of 60 to 185 on 32 cores.
+
+| An empty node | 9cdf2d5: newest round | Now: newest round | 9cdf2d5: rounds/s | Now: rounds/s until the gap is filled |
+|---|---|---|---|---|
+| Validator, 1 peer | 3.13 to 3.17 s | 0.13 to 0.16 s | 1,262 to 1,280 | 937 to 949 |
+| Validator, 8 peers | 3.15 to 3.16 s | 0.13 to 0.14 s | 1,265 to 1,271 | 1,082 to 1,126 |
+| Gateway, 1 gateway | 0.98 to 1.23 s | 0.05 to 0.27 s | 3,240 to 4,073 | 1,938 to 2,482 |
+| Gateway, 8 validators | 1.31 to 1.59 s | 0.02 to 0.11 s | 2,510 to 3,053 | 1,108 to 1,360 |
+
+The former validator's time hardly varies, so a timer or a rate limit probably sets it; that was not traced.
+
+- The first backfill reached 93 rounds/s from one peer and 430 from eight, because the transport's read rate applied. Its replies are now exempt. A peer cannot cause these requests by a false height, as it can those of a catch-up.
+- A gateway fetched a whole page from every upstream before its jump, and transcripts beside its backfill. Without both, single runs with eight validators went from 0.60 s to 0.03 s for the newest round,
+  and from 1,085 to 1,717 rounds/s, but the load had fallen too.
+- **The whole history still takes 1.1 to 2.5 times as long as before.** A page is fetched, verified and written in turn, whereas a stream overlapped these steps. A year of 30 s rounds takes about 20 minutes by calculation,
+  during which the node votes and serves, so prefetching was not built.
