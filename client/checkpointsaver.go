@@ -6,7 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"reflect"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pico-markets/oracle/chain/trust"
@@ -20,117 +20,74 @@ const checkpointSaveInterval = time.Minute
 // checkpointSaver writes the checkpoint file in the background. A lost write is harmless while the
 // older checkpoint has not expired, so neither a failed nor a slow write stops a read.
 type checkpointSaver struct {
-	client *Client
-
-	// mutex guards the fields below, and is not held during a write.
-	mutex       sync.Mutex
-	saved       *Checkpoint
-	isWriting   bool
-	isScheduled bool
-	// These describe the last write that was started. termCount is 0 while no file exists.
-	startedAt  time.Time
-	termCount  int
-	truncation *TruncatedError
+	client         *Client
+	writes, timers failover.RecurringTask
+	// saved is the checkpoint of the last complete write, and attempted that of the last started one. Both begin as the root of trust.
+	saved, attempted atomic.Pointer[Checkpoint]
 }
 
 func newCheckpointSaver(c *Client) (*checkpointSaver, error) {
-	s := &checkpointSaver{client: c, saved: c.trust.GetCheckpoint()}
-	switch {
-	case s.saved.Header.Round > 0:
-		s.termCount = len(s.saved.Terms)
-	case c.file.path != "":
+	s, root := &checkpointSaver{client: c}, c.trust.GetCheckpoint()
+	s.saved.Store(root)
+	s.attempted.Store(root)
+	if root.Header.Round == 0 && c.file.path != "" {
 		// A file that cannot be created is probably a wrong path. One that exists must not prevent a restart on a full disk.
 		return s, c.file.checkWritable()
 	}
 	return s, nil
 }
 
+func (s *checkpointSaver) needsWrite() bool {
+	c := s.client
+	return c.file.path != "" && c.trust.GetCheckpoint() != s.saved.Load() && c.trust.GetFork() == nil
+}
+
 // saveIfDue starts a write after a handover or a truncation, and otherwise once per checkpointSaveInterval. It waits
 // briefly for a write that creates the file or adds one of those, so that a short-lived process keeps that.
 func (s *checkpointSaver) saveIfDue(ctx context.Context) {
-	if s.client.file.path == "" {
+	if !s.needsWrite() {
 		return
 	}
-	isDue, isUrgent := s.beginWrite()
-	if !isDue {
-		s.scheduleWrite()
-		return
+	c, interval := s.client, checkpointSaveInterval
+	current, attempted := c.trust.GetCheckpoint(), s.attempted.Load()
+	if attempted.Header.Round == 0 || len(current.Terms) > len(attempted.Terms) || current.Truncation != attempted.Truncation {
+		interval = 0
 	}
-
-	done := s.client.tasks.Start(func(ctx context.Context) {
-		err := s.save(ctx)
-		if err != nil && ctx.Err() == nil && !errors.Is(err, ErrFork) {
-			s.client.options.OnCheckpointError(err)
+	done, isStarted := s.writes.StartIfDue(c.tasks, time.Now(), interval, func(ctx context.Context) {
+		s.attempted.Store(current)
+		if err := s.save(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, ErrFork) {
+			c.options.OnCheckpointError(err)
 		}
-		s.mutex.Lock()
-		s.isWriting = false
-		s.mutex.Unlock()
 	})
-	if isUrgent {
+	if isStarted && interval == 0 {
 		failover.WaitForTask(ctx, done, maxBackgroundWait)
 	}
-}
-
-// scheduleWrite saves an unsaved checkpoint once that is due, because in a halt no round follows that would.
-func (s *checkpointSaver) scheduleWrite() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isScheduled || s.client.trust.GetCheckpoint() == s.saved {
-		return
-	}
-	s.isScheduled = true
-	// The lower bound applies while a slow write is running.
-	delay := max(checkpointSaveInterval-time.Since(s.startedAt), maxBackgroundWait)
-	s.client.tasks.Start(func(ctx context.Context) {
-		isDue := ctxtime.Sleep(ctx, delay)
-		s.mutex.Lock()
-		s.isScheduled = false
-		s.mutex.Unlock()
-		if isDue {
+	// In a halt, no round follows that would start the write once it is due.
+	s.timers.StartIfDue(c.tasks, time.Now(), 0, func(ctx context.Context) {
+		for ctxtime.Sleep(ctx, maxBackgroundWait) && s.needsWrite() {
 			s.saveIfDue(ctx)
 		}
 	})
 }
 
-func (s *checkpointSaver) beginWrite() (isDue, isUrgent bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	current := s.client.trust.GetCheckpoint()
-	isUrgent = len(current.Terms) > s.termCount || current.Truncation != s.truncation
-	if s.isWriting || current == s.saved || !isUrgent && time.Since(s.startedAt) < checkpointSaveInterval {
-		return false, false
-	}
-	s.isWriting = true
-	s.startedAt = time.Now()
-	s.termCount, s.truncation = len(current.Terms), current.Truncation
-	return true, isUrgent
-}
-
 // save writes the current checkpoint, unless it is saved or a fork has stopped the client.
 func (s *checkpointSaver) save(ctx context.Context) error {
-	c := s.client
-	s.mutex.Lock()
-	saved := s.saved
-	s.mutex.Unlock()
-	if c.file.path == "" || c.trust.GetCheckpoint() == saved || c.trust.GetFork() != nil {
+	if !s.needsWrite() {
 		return nil
 	}
-	if err := s.compareOtherWriter(ctx, saved); err != nil {
+	if err := s.compareOtherWriter(ctx, s.saved.Load()); err != nil {
 		return err
 	}
-
-	lock, err := c.file.acquireLock(ctx)
+	lock, err := s.client.file.acquireLock(ctx)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	current := c.trust.GetCheckpoint()
+	current := s.client.trust.GetCheckpoint()
 	if err := s.replaceOlderFile(*current); err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.saved = current
+	s.saved.Store(current)
 	return nil
 }
 

@@ -92,11 +92,11 @@ type Client struct {
 	// lastTruncation outlives its acknowledgement.
 	lastTruncation atomic.Pointer[TruncatedError]
 	rechecks       recheckState
-	refresh        refreshState
+	rootRefreshes  failover.RecurringTask
 
-	file        checkpointFile
-	saver       *checkpointSaver
-	forkWatcher forkWatcher
+	file      checkpointFile
+	saver     *checkpointSaver
+	forkLoads failover.RecurringTask
 
 	pool  *failover.Pool
 	tasks *failover.Tasks

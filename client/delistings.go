@@ -17,9 +17,7 @@ type format1Listings struct {
 	pairs      map[string]termRange
 	termCount  int
 	isComplete bool
-	// loadDone belongs to the last load in the background, which began at loadedAt.
-	loadDone <-chan struct{}
-	loadedAt time.Time
+	loads      failover.RecurringTask
 }
 
 // termRange holds the indexes of the first and the last term that list a pair.
@@ -68,15 +66,12 @@ func (c *Client) findFormat1Listing(pair string) (listing termRange, isKnown boo
 	if listing, isKnown = l.pairs[pair]; isKnown || missingHash.IsZero() || len(c.pool.Endpoints) == 0 {
 		return listing, isKnown, nil
 	}
-	if time.Since(l.loadedAt) >= c.options.RequestTimeout {
-		l.loadedAt = time.Now()
-		l.loadDone = c.tasks.Start(func(ctx context.Context) {
-			ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
-			defer cancel()
-			_ = c.loadFormat1Listings(ctx) // ErrNotListed is right without it.
-		})
-	}
-	return listing, false, l.loadDone
+	loadDone, _ = l.loads.StartIfDue(c.tasks, time.Now(), c.options.RequestTimeout, func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
+		defer cancel()
+		_ = c.loadFormat1Listings(ctx) // ErrNotListed is right without it.
+	})
+	return listing, false, loadDone
 }
 
 func (c *Client) waitForFormat1Listing(ctx context.Context, pair string) {

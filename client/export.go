@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -66,19 +65,14 @@ func (c *Client) fetchOrphan(ctx context.Context, e *apiclient.Client, round uin
 	if err != nil {
 		return nil, err
 	}
-	var orphan *chain.Round
-	var transcript *chain.Transcript
-	if index := slices.IndexFunc(list.Orphans, func(header chain.CertifiedHeader) bool { return header.Round == round }); index >= 0 {
-		err = e.Get(ctx, "/v1/orphans/"+list.Orphans[index].HeaderHash.String(), func(response *http.Response) (err error) {
-			frames := apiclient.NewFrameReader(response.Body)
-			if orphan, err = frames.ReadRound(); err == nil {
-				transcript, err = frames.ReadTranscript(committee)
-			}
-			return err
-		})
+	errMissing := fmt.Errorf("the orphan of round %d or its transcript is %w or was never received", round, ErrPruned)
+	index := slices.IndexFunc(list.Orphans, func(header chain.CertifiedHeader) bool { return header.Round == round })
+	if index < 0 {
+		return nil, errMissing
 	}
+	orphan, transcript, err := e.GetRoundWithTranscript(ctx, "/v1/orphans/"+list.Orphans[index].HeaderHash.String(), committee)
 	if err != nil || transcript == nil || orphan.Header.Round != round {
-		return nil, cmp.Or(err, fmt.Errorf("the orphan of round %d or its transcript is %w or was never received", round, ErrPruned))
+		return nil, cmp.Or(err, errMissing)
 	}
 	if err := orphan.Verify(c.networkID, committee); err != nil {
 		return nil, trust.MarkUnverifiable(err)

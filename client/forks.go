@@ -3,14 +3,20 @@ package client
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/apiclient"
 	"github.com/pico-markets/oracle/internal/failover"
 )
 
-// maxForkClaims bounds the pairing checks that an endpoint causes by claiming forks.
-const maxForkClaims = 4
+const (
+	// maxForkClaims bounds the pairing checks that an endpoint causes by claiming forks.
+	maxForkClaims    = 4
+	forkFileInterval = time.Second
+	// maxForkFileWait suffices for a healthy disk. After it, the alarm reaches the next read.
+	maxForkFileWait = 50 * time.Millisecond
+)
 
 // CompleteForkChecks returns the *ForkError that has stopped the client, or nil. Every read completes its own checks.
 func (c *Client) CompleteForkChecks(ctx context.Context) error {
@@ -36,4 +42,20 @@ func (c *Client) findHiddenFork(ctx context.Context, e *apiclient.Client, refusa
 	done := c.tasks.Start(func(ctx context.Context) { _, _ = c.proofs.forks.ShareFetch(ctx, e, verifyClaims) })
 	failover.WaitForTask(ctx, done, min(maxBackgroundWait, c.options.RequestTimeout/2))
 	return cmp.Or(c.trust.GetFork(), refusal)
+}
+
+// loadForkIfDue takes over the alarm of another process that shares the checkpoint file, at most once per forkFileInterval.
+// An unreadable fork file stops only the next process.
+func (c *Client) loadForkIfDue(ctx context.Context) {
+	if c.file.path == "" {
+		return
+	}
+	done, isStarted := c.forkLoads.StartIfDue(c.tasks, time.Now(), forkFileInterval, func(context.Context) {
+		if fork, _ := c.file.loadFork(); fork != nil {
+			c.stopAtFork(fork)
+		}
+	})
+	if isStarted {
+		failover.WaitForTask(ctx, done, maxForkFileWait)
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
@@ -147,7 +149,15 @@ func (c *Client) fetchPairResults(ctx context.Context, e *apiclient.Client, pair
 	if err != nil {
 		return nil, err
 	}
-	return results, s.completeBaseResults(ctx, pair, results)
+	var searches errgroup.Group
+	for index, result := range results {
+		if !result.isCertified {
+			searches.Go(func() error {
+				return s.findCertifiedBase(ctx, result.header, func(found *Snapshot) { results[index] = found.getPairResult(pair) })
+			})
+		}
+	}
+	return results, searches.Wait()
 }
 
 // hasHistoryProofs reports whether the network has reached format 2. Nodes of earlier releases refuse a request for proofs.

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,42 +14,37 @@ import (
 // GetPrice returns the firm price of pair in the newest round, never one older than the client had seen
 // before the call. It fails with a *StaleError, or else a *NoPriceError, ErrDelisted or ErrNotListed.
 func (c *Client) GetPrice(ctx context.Context, pair string) (*Price, error) {
-	snapshot, err := c.readLatestRoundForPair(ctx, pair)
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.GetPrice(pair)
+	return readLatestValue(ctx, c, pair, (*Snapshot).GetPrice)
 }
 
 // GetPriceWithin is Snapshot.GetPriceWithin for the newest round.
 func (c *Client) GetPriceWithin(ctx context.Context, pair string, toleranceBps int, maxEvidenceAge time.Duration) (*Price, error) {
-	snapshot, err := c.readLatestRoundForPair(ctx, pair)
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.GetPriceWithin(pair, toleranceBps, maxEvidenceAge)
+	return readLatestValue(ctx, c, pair, func(s *Snapshot, pair string) (*Price, error) {
+		return s.GetPriceWithin(pair, toleranceBps, maxEvidenceAge)
+	})
 }
 
 // GetResult is Snapshot.GetResult for the newest round.
 func (c *Client) GetResult(ctx context.Context, pair string) (*Result, error) {
-	snapshot, err := c.readLatestRoundForPair(ctx, pair)
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.GetResult(pair)
+	return readLatestValue(ctx, c, pair, (*Snapshot).GetResult)
 }
 
-// readLatestRoundForPair returns the latest round, which then tells whether pair is delisted.
-func (c *Client) readLatestRoundForPair(ctx context.Context, pair string) (*Snapshot, error) {
+// readLatestValue calls getValue with the latest round, which then tells whether pair is delisted.
+func readLatestValue[T any](ctx context.Context, c *Client, pair string, getValue func(*Snapshot, string) (*T, error)) (*T, error) {
 	pair, err := chain.NormalizePair(pair)
 	if err != nil {
 		return nil, err
 	}
 	snapshot, err := c.readLatestRound(ctx)
-	if err == nil && snapshot.Committee.FindPairID(pair) < 0 {
-		c.waitForFormat1Listing(ctx, pair)
+	if err != nil {
+		return nil, err
 	}
-	return snapshot, err
+	value, err := getValue(snapshot, pair)
+	if errors.Is(err, ErrNotListed) && !errors.Is(err, ErrDelisted) {
+		c.waitForFormat1Listing(ctx, pair)
+		return getValue(snapshot, pair)
+	}
+	return value, err
 }
 
 // GetPriceAt returns the price of pair in a past round, whatever its age. It fails with a

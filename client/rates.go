@@ -17,15 +17,7 @@ type Rate struct {
 
 // GetRate returns the rate of pair in the newest round. It fails as Snapshot.GetRate does.
 func (c *Client) GetRate(ctx context.Context, pair string) (*Rate, error) {
-	pair, err := chain.NormalizePair(pair)
-	if err != nil {
-		return nil, err
-	}
-	snapshot, err := c.readLatestRound(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.GetRate(pair)
+	return readLatestValue(ctx, c, pair, (*Snapshot).GetRate)
 }
 
 // GetRate returns the current rate of pair. It fails as CheckAge does, or else as GetHistoricalRate.
@@ -65,10 +57,5 @@ func (s *Snapshot) computeRate(spelling string) (*Rate, error) {
 		_, err := s.GetHistoricalPrice(unpricedPair)
 		return nil, err
 	}
-	return nil, fmt.Errorf(
-		"pair %s is %w in round %d, and no one or two listed pairs connect its assets",
-		pair,
-		ErrNotListed,
-		s.Header.Round,
-	)
+	return nil, fmt.Errorf("pair %s is %w in round %d, and no one or two listed pairs connect its assets", pair, ErrNotListed, s.Header.Round)
 }

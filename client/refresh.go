@@ -4,24 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/failover"
 )
 
 // rootRefreshInterval spaces the attempts of history reads to advance a stale checkpoint.
 const rootRefreshInterval = time.Minute
-
-// refreshState describes the last read of the latest round on behalf of history.
-type refreshState struct {
-	mutex     sync.Mutex
-	startedAt time.Time
-	// done is nil unless that read is running.
-	done <-chan struct{}
-}
 
 // checkHistoryAccess returns why the checkpoint can prove no past round, or nil.
 func (c *Client) checkHistoryAccess(ctx context.Context) error {
@@ -70,11 +60,8 @@ func (c *Client) advanceRootAfter(ctx context.Context, err error) (hasAdvanced b
 func (c *Client) prepareRoot(ctx context.Context, lastRound uint64) {
 	c.refreshAgingRoot()
 	root := c.trust.GetCheckpoint()
-	if !c.trust.IsStale(root) || lastRound <= root.Header.Round && root.Header.FormatVersion != chain.Format1 {
-		return
-	}
-	if done := c.startRootRefresh(); done != nil {
-		failover.WaitForTask(ctx, done, c.options.RequestTimeout)
+	if c.trust.IsStale(root) && (lastRound > root.Header.Round || !hasHistoryProofs(root)) {
+		failover.WaitForTask(ctx, c.startRootRefresh(), c.options.RequestTimeout)
 	}
 }
 
@@ -87,19 +74,10 @@ func (c *Client) refreshAgingRoot() {
 }
 
 // startRootRefresh reads the latest round in the background, so that callers with short deadlines complete it too.
-// It returns the channel of the running read, or nil if a recent one has ended.
+// done is closed at the end of that read, or of a recent one.
 func (c *Client) startRootRefresh() (done <-chan struct{}) {
-	state := &c.refresh
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if state.done == nil && c.now().Sub(state.startedAt) >= min(rootRefreshInterval, c.options.MaxCheckpointAge/4) {
-		state.startedAt = c.now()
-		state.done = c.tasks.Start(func(ctx context.Context) {
-			_, _ = c.readLatestRound(ctx) // The read of history may succeed where this one fails.
-			state.mutex.Lock()
-			defer state.mutex.Unlock()
-			state.done = nil
-		})
-	}
-	return state.done
+	done, _ = c.rootRefreshes.StartIfDue(c.tasks, c.now(), min(rootRefreshInterval, c.options.MaxCheckpointAge/4), func(ctx context.Context) {
+		_, _ = c.readLatestRound(ctx) // The read of history may succeed where this one fails.
+	})
+	return done
 }

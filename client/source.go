@@ -51,6 +51,12 @@ func (s source) GetHandovers(ctx context.Context, hash chain.Hash) ([]chain.Cert
 func (s source) FindHistoryProof(ctx context.Context, later *chain.Header, index uint64) (*chain.HistoryProof, error) {
 	c := s.client
 	fetchProof := func(ctx context.Context, e *apiclient.Client) (*chain.HistoryProof, error) {
+		if e != s.Client {
+			// A hung endpoint must not use up the attempt of one that answers.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, c.options.RequestTimeout/2)
+			defer cancel()
+		}
 		proof, err := e.GetHistoryProof(ctx, later.HistorySize(), index)
 		if err != nil {
 			// The refusal's own class, such as ErrNotPublished, would describe the caller's round.

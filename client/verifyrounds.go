@@ -4,9 +4,13 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 )
 
 // maxSharedBatchRounds is the largest batch that is verified round by round, through the cache that
@@ -80,4 +84,43 @@ func (c *Client) decodeRound(ctx context.Context, source trust.Source, decoded *
 	}
 	round, err := decoded.ToRound(committee.Pairs)
 	return round, committee, trust.MarkUnverifiable(err)
+}
+
+// verifyPastRounds is verifyRounds, and gives each base of a restart its own certificate if any endpoint has that.
+func (s source) verifyPastRounds(ctx context.Context, rounds []*chain.Round) ([]*Snapshot, error) {
+	snapshots, err := s.verifyRounds(ctx, rounds, nil)
+	if err != nil {
+		return nil, err
+	}
+	var searches errgroup.Group
+	for index, snapshot := range snapshots {
+		if !snapshot.round.IsCertified() {
+			searches.Go(func() error {
+				return s.findCertifiedBase(ctx, &snapshot.Header, func(found *Snapshot) { snapshots[index] = found })
+			})
+		}
+	}
+	return snapshots, searches.Wait()
+}
+
+// findCertifiedBase takes the verified header of a restart's base, whose own certificate the endpoint of s hides or lacks.
+// It calls onFound if another endpoint supplies that within half a RequestTimeout, and fails only if ctx ends.
+func (s source) findCertifiedBase(ctx context.Context, base *chain.Header, onFound func(*Snapshot)) error {
+	searchCtx, cancel := context.WithTimeout(ctx, s.client.options.RequestTimeout/2)
+	defer cancel()
+	found, _ := failover.Hedge(searchCtx, s.listOtherEndpoints(), 0, func(ctx context.Context, e *apiclient.Client) (*Snapshot, error) {
+		rounds, err := e.GetRange(ctx, base.Round, 1)
+		if err != nil || !rounds[0].IsCertified() || rounds[0].Header.Hash() != base.Hash() {
+			return nil, ErrUnknown
+		}
+		snapshots, err := source{e, s.client, s.verifier}.verifyRounds(ctx, rounds, nil)
+		if err != nil {
+			return nil, err
+		}
+		return snapshots[0], nil
+	})
+	if found != nil {
+		onFound(found)
+	}
+	return ctx.Err()
 }

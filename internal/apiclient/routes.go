@@ -44,20 +44,9 @@ func (c *Client) GetHandovers(ctx context.Context, committeeHash chain.Hash) ([]
 	return list.Handovers, err
 }
 
-// GetRestarts returns one page of the first headers of the incarnations above afterRound.
-func (c *Client) GetRestarts(ctx context.Context, afterRound uint64) ([]chain.CertifiedHeader, error) {
-	list, err := GetJSON[schema.RestartList](ctx, c, fmt.Sprintf("/v1/restarts?after=%d", afterRound), schema.MaxHandoverElements)
-	return list.Restarts, err
-}
-
 // GetHistoryProof returns the leaf at index in the history of treeSize leaves, with its path.
 func (c *Client) GetHistoryProof(ctx context.Context, treeSize, index uint64) (*chain.HistoryProof, error) {
 	return GetJSON[chain.HistoryProof](ctx, c, fmt.Sprintf("/v1/history/%d/%d", treeSize, index), chain.MaxFrontierLength)
-}
-
-// GetHistoryLeaves returns up to limit leaves before index end.
-func (c *Client) GetHistoryLeaves(ctx context.Context, end uint64, limit int) (*chain.HistoryWindow, error) {
-	return GetJSON[chain.HistoryWindow](ctx, c, fmt.Sprintf("/v1/history/leaves?to=%d&limit=%d", end, limit), schema.MaxHistoryElements)
 }
 
 // FormatRangePath returns the path of up to limit binary rounds from round from on.
@@ -77,6 +66,21 @@ func (c *Client) GetRounds(ctx context.Context, path string, limit int) (rounds 
 		return err
 	})
 	return rounds, err
+}
+
+// GetRoundWithTranscript returns the round of committee at path, and its transcript or nil.
+func (c *Client) GetRoundWithTranscript(
+	ctx context.Context, path string, committee *chain.Committee,
+) (round *chain.Round, transcript *chain.Transcript, err error) {
+	err = c.Get(ctx, path, func(response *http.Response) error {
+		frames := NewFrameReader(response.Body)
+		defer frames.WaitForEnd()
+		if round, err = frames.ReadRound(); err == nil {
+			transcript, err = frames.ReadTranscript(committee)
+		}
+		return err
+	})
+	return round, transcript, err
 }
 
 // GetFirstHeader returns the header of the first published round from round on.

@@ -67,3 +67,31 @@ func WaitForTask(ctx context.Context, done <-chan struct{}, timeout time.Duratio
 	}
 	return false
 }
+
+// RecurringTask limits a task to one run at a time. Its zero value has never run.
+type RecurringTask struct {
+	mutex     sync.Mutex
+	isRunning bool
+	startedAt time.Time
+	done      <-chan struct{}
+}
+
+// StartIfDue starts task in tasks, unless its last run continues or began less than interval before now.
+// done is closed at the end of the newest run.
+func (r *RecurringTask) StartIfDue(
+	tasks *Tasks, now time.Time, interval time.Duration, task func(context.Context),
+) (done <-chan struct{}, isStarted bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isRunning || now.Sub(r.startedAt) < interval {
+		return r.done, false
+	}
+	r.isRunning, r.startedAt = true, now
+	r.done = tasks.Start(func(ctx context.Context) {
+		task(ctx)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.isRunning = false
+	})
+	return r.done, true
+}

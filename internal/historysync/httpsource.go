@@ -3,6 +3,7 @@ package historysync
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -84,12 +85,15 @@ func (s HTTPSource) FetchHandovers(ctx context.Context, committeeHash chain.Hash
 
 // FetchRestarts implements Source.
 func (s HTTPSource) FetchRestarts(ctx context.Context, afterRound uint64) ([]chain.CertifiedHeader, error) {
-	return s.GetRestarts(ctx, afterRound)
+	path := fmt.Sprintf("/v1/restarts?after=%d", afterRound)
+	list, err := apiclient.GetJSON[schema.RestartList](ctx, s.Client, path, schema.MaxHandoverElements)
+	return list.Restarts, err
 }
 
 // FetchLeaves implements Source.
 func (s HTTPSource) FetchLeaves(ctx context.Context, end uint64, limit int) (*chain.HistoryWindow, error) {
-	return s.GetHistoryLeaves(ctx, end, limit)
+	path := fmt.Sprintf("/v1/history/leaves?to=%d&limit=%d", end, limit)
+	return apiclient.GetJSON[chain.HistoryWindow](ctx, s.Client, path, schema.MaxHistoryElements)
 }
 
 // FetchStatus returns the status of the node, which must belong to the given network.
