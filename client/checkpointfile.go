@@ -121,19 +121,6 @@ func (f checkpointFile) checkWritable() error {
 	return probe.Cleanup()
 }
 
-// load returns nil for each file that does not exist.
-func (f checkpointFile) load() (*Checkpoint, *ForkError, error) {
-	if f.path == "" {
-		return nil, nil, nil
-	}
-	checkpoint, err := readCheckpoint(f.path, f.genesis)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, err
-	}
-	fork, err := f.loadFork()
-	return checkpoint, fork, err
-}
-
 // loadFork returns nil if the fork file does not exist.
 func (f checkpointFile) loadFork() (*ForkError, error) {
 	var record forkRecord

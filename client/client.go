@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"os"
@@ -91,7 +92,6 @@ type Client struct {
 	markForked context.CancelFunc
 	// lastTruncation outlives its acknowledgement.
 	lastTruncation atomic.Pointer[TruncatedError]
-	rechecks       recheckState
 	rootRefreshes  failover.RecurringTask
 
 	file      checkpointFile
@@ -105,8 +105,7 @@ type Client struct {
 	// connectSlots holds one element per subscription that is connecting.
 	connectSlots chan struct{}
 	provingSlots *semaphore.Weighted
-	// streamedRounds has the newest round that each endpoint has delivered to a subscription.
-	streamedRounds map[*apiclient.Client]*atomic.Uint64
+	endpoints    map[*apiclient.Client]*endpointState
 
 	// The latest round has the number latestRoundKey in these keys.
 	roundReads                failover.SharedFetches[uint64, *Snapshot]
@@ -123,6 +122,18 @@ type Client struct {
 	listings       format1Listings
 	// spellings maps spellings such as btc/usd to their pair.
 	spellings spellingCache[string]
+}
+
+// endpointState is what the client has learned about one endpoint, other than its health.
+type endpointState struct {
+	// streamedRound is the newest round that the endpoint has delivered to a subscription.
+	streamedRound atomic.Uint64
+	polls         failover.RecurringTask
+	lastPoll      atomic.Pointer[poll]
+	// unconfirmed is set while the endpoint owes the answer to a cross-check.
+	unconfirmed atomic.Pointer[unconfirmedAdvance]
+	// timedOutAtNs is when the last cross-check timed out, or 0 if it did not.
+	timedOutAtNs atomic.Int64
 }
 
 // LoadGenesis reads and validates a genesis file.
@@ -182,11 +193,7 @@ func newClient(given Options, isWriter bool) (*Client, error) {
 		options: options, genesis: options.Genesis, networkID: options.Genesis.NetworkID(), now: options.Now,
 		file: checkpointFile{options.CheckpointFile, options.Genesis}, tasks: failover.NewTasks(),
 		connectSlots: make(chan struct{}, maxConcurrentConnects), provingSlots: semaphore.NewWeighted(maxProvingStreams),
-		polls: pollState{
-			lastPolls: map[*apiclient.Client]poll{}, nextTimes: map[*apiclient.Client]time.Time{},
-			timeoutTimes: map[*apiclient.Client]time.Time{},
-		},
-		listings: format1Listings{pairs: map[string]termRange{}},
+		endpoints: map[*apiclient.Client]*endpointState{}, listings: format1Listings{pairs: map[string]termRange{}},
 	}
 	c.forked, c.markForked = context.WithCancel(context.Background())
 	// These fail only for a size below 1.
@@ -208,10 +215,7 @@ func newClient(given Options, isWriter bool) (*Client, error) {
 		if endpoints[index], err = apiclient.New(baseURL, transport); err != nil {
 			return nil, err
 		}
-	}
-	c.streamedRounds = map[*apiclient.Client]*atomic.Uint64{}
-	for _, e := range endpoints {
-		c.streamedRounds[e] = new(atomic.Uint64)
+		c.endpoints[endpoints[index]] = new(endpointState)
 	}
 	c.pool = failover.NewPool(failover.Options{
 		Endpoints: endpoints, Timeout: options.RequestTimeout, HedgeDelay: options.HedgeDelay, IsHedgeAdaptive: given.HedgeDelay == 0,
@@ -222,22 +226,26 @@ func newClient(given Options, isWriter bool) (*Client, error) {
 
 // loadRoot sets c.trust from the checkpoint file and the files beside it, or else from the genesis file.
 func (c *Client) loadRoot() error {
-	stored, fork, err := c.file.load()
-	if err != nil {
-		return err
+	c.trust = c.newVerifier(trust.NewGenesisCheckpoint(c.genesis))
+	if c.file.path == "" {
+		return nil
 	}
-	c.trust = c.newVerifier(cmp.Or(stored, trust.NewGenesisCheckpoint(c.genesis)))
 	// An old genesis file fails only the verified reads, so that such a client can still ask for a status.
-	if stored != nil {
+	switch stored, err := readCheckpoint(c.file.path, c.genesis); {
+	case err == nil:
+		c.trust = c.newVerifier(stored)
 		if err := c.trust.CheckRoot(); err != nil {
 			return fmt.Errorf("checkpoint file %s: %w", c.file.path, err)
 		}
-		if committee := c.file.loadCommittee(); committee != nil {
-			c.trust.AddCommittee(committee)
-		}
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
 	}
+	if committee := c.file.loadCommittee(); committee != nil {
+		c.trust.AddCommittee(committee)
+	}
+	fork, err := c.file.loadFork()
 	c.trust.RestoreFork(fork)
-	return nil
+	return err
 }
 
 // newVerifier returns a verifier whose fork alarm stops the client.

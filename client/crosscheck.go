@@ -1,18 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
-	"github.com/pico-markets/oracle/internal/apiclient"
-	"github.com/pico-markets/oracle/internal/failover"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
@@ -22,122 +20,104 @@ const (
 	recheckInterval      = time.Second
 )
 
-// recheckState tracks the endpoints that did not answer a cross-check before the checkpoint advanced.
-type recheckState struct {
-	// unconfirmed maps an *apiclient.Client to its *unconfirmedAdvance.
-	unconfirmed sync.Map
-	requests    failover.SharedFetches[*apiclient.Client, struct{}]
-}
-
-// unconfirmedAdvance exists until one endpoint has confirmed the terms since the checkpoint from.
+// unconfirmedAdvance exists until the endpoint of source has confirmed the terms since the checkpoint from.
 type unconfirmedAdvance struct {
-	from *Checkpoint
-	// source has the verifier of that checkpoint.
 	source source
-	// hasTimedOut describes the last request.
-	hasTimedOut atomic.Bool
+	from   *Checkpoint
 }
 
 // CrossCheck asks every other endpoint for the handovers that the endpoint of s may have hidden. A hung endpoint must not stall
 // the read, so the wait is bounded, and an endpoint without an answer is asked again in the background.
 func (s source) CrossCheck(ctx context.Context, advance *trust.Advance) error {
-	c, others := s.client, s.listOtherEndpoints()
+	c := s.client
 	rootAge := convertMs(c.now().UnixMilli() - c.genesis.SampleTimeMs(advance.From.Header.Round))
-	failures := make([]error, len(others))
 	requests, requestCtx := errgroup.WithContext(ctx)
-	for index, e := range others {
+	for _, e := range s.listOtherEndpoints() {
 		requests.Go(func() error {
-			ctx, cancel := context.WithTimeout(requestCtx, c.limitCrossCheckWait(e, rootAge/crossCheckAgeDivisor))
-			defer cancel()
-			err := s.verifier.CompareHandovers(ctx, source{e, c, s.verifier}, advance)
+			other := source{e, c, s.verifier}
+			err := other.runCrossCheck(requestCtx, rootAge/crossCheckAgeDivisor, func(ctx context.Context) error {
+				return s.verifier.CompareHandovers(ctx, other, advance)
+			})
 			if errors.Is(err, trust.ErrRetired) || errors.Is(err, ErrFork) {
 				return err
 			}
-			failures[index] = err
+			if err != nil && requestCtx.Err() == nil {
+				(&unconfirmedAdvance{other, advance.From}).scheduleRechecks()
+			}
 			return nil
 		})
 	}
-	if err := requests.Wait(); err != nil || ctx.Err() != nil {
-		return errors.Join(err, ctx.Err())
-	}
-	for index, e := range others {
-		if failures[index] != nil {
-			source{e, c, s.verifier}.scheduleRechecks(advance.From, errors.Is(failures[index], context.DeadlineExceeded))
-		}
-	}
-	return nil
+	return cmp.Or(requests.Wait(), ctx.Err())
 }
 
-// limitCrossCheckWait returns wait within HedgeDelay and half a RequestTimeout, or the former if the last request to e has timed out.
-func (c *Client) limitCrossCheckWait(e *apiclient.Client, wait time.Duration) time.Duration {
-	if stored, isUnconfirmed := c.rechecks.unconfirmed.Load(e); isUnconfirmed && stored.(*unconfirmedAdvance).hasTimedOut.Load() {
-		wait = 0
+// runCrossCheck runs compare for timeout, within HedgeDelay and half a RequestTimeout. After a timeout, the next run has only the former.
+func (s source) runCrossCheck(ctx context.Context, timeout time.Duration, compare func(context.Context) error) error {
+	options, state := &s.client.options, s.client.endpoints[s.Client]
+	if state.timedOutAtNs.Load() != 0 {
+		timeout = 0
 	}
-	return min(max(wait, c.options.HedgeDelay), c.options.RequestTimeout/2)
+	ctx, cancel := context.WithTimeout(ctx, min(max(timeout, options.HedgeDelay), options.RequestTimeout/2))
+	defer cancel()
+	err := compare(ctx)
+	if state.timedOutAtNs.Store(0); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		state.timedOutAtNs.Store(time.Now().UnixNano())
+	}
+	return err
 }
 
-// scheduleRechecks calls recheckHandovers at each recheckInterval, until the endpoint of s has answered or the keys of from have expired.
+// scheduleRechecks repeats the comparison at each recheckInterval, until the endpoint has answered or the keys of a.from have expired.
 // The requests overlap, so that one that hangs since an outage does not hide the end of that outage.
-func (s source) scheduleRechecks(from *Checkpoint, hasTimedOut bool) {
-	c := s.client
-	stored, isRunning := c.rechecks.unconfirmed.LoadOrStore(s.Client, &unconfirmedAdvance{from: from, source: s})
-	pending := stored.(*unconfirmedAdvance)
-	pending.hasTimedOut.Store(hasTimedOut)
-	if hasTimedOut {
-		c.recordTimeout(s.Client)
-	}
-	if isRunning {
+func (a *unconfirmedAdvance) scheduleRechecks() {
+	c := a.source.client
+	state := c.endpoints[a.source.Client]
+	if !state.unconfirmed.CompareAndSwap(nil, a) {
 		return
 	}
 	c.tasks.Start(func(ctx context.Context) {
 		var requests sync.WaitGroup
 		defer requests.Wait()
-		defer c.rechecks.unconfirmed.CompareAndDelete(s.Client, pending)
+		defer state.unconfirmed.CompareAndSwap(a, nil)
 		ctx, cancel := context.WithTimeout(ctx, c.options.MaxCheckpointAge)
 		defer cancel()
-		for ctxtime.Sleep(ctx, recheckInterval) && s.verifier.GetFork() == nil {
-			if stored, _ := c.rechecks.unconfirmed.Load(s.Client); stored != pending {
-				return
-			}
-			requests.Go(func() { pending.recheckHandovers(ctx, c.options.RequestTimeout) })
+		for ctxtime.Sleep(ctx, recheckInterval) && state.unconfirmed.Load() == a && c.trust.GetFork() == nil {
+			requests.Go(func() { a.recordAnswer(ctx, a.compareHandovers(ctx)) })
 		}
 	})
 }
 
-// recheckHandovers compares the terms since pending.from with its endpoint, and waits up to timeout for its answer.
-// If retired keys have misled the client, that answer raises the fork alarm.
-func (pending *unconfirmedAdvance) recheckHandovers(ctx context.Context, timeout time.Duration) {
-	s, c := pending.source, pending.source.client
-	requestCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	err := s.verifier.RecheckHandovers(requestCtx, unsharedSource{s}, pending.from)
-	pending.hasTimedOut.Store(requestCtx.Err() != nil)
+// compareHandovers raises the fork alarm if retired keys have misled the client since a.from.
+func (a *unconfirmedAdvance) compareHandovers(ctx context.Context) error {
+	return a.source.verifier.RecheckHandovers(ctx, unsharedSource{a.source}, a.from)
+}
+
+// recordAnswer takes the result of compareHandovers. After a handover that the checkpoint lacks, it reads the endpoint's latest round.
+func (a *unconfirmedAdvance) recordAnswer(ctx context.Context, err error) {
+	c, e := a.source.client, a.source.Client
 	if errors.Is(err, trust.ErrRetired) {
 		ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
 		defer cancel()
-		_, _, err = c.fetchLatestRound(ctx, s.Client)
+		_, _, err = c.fetchLatestRound(ctx, e)
 	}
 	if err == nil {
-		c.rechecks.unconfirmed.CompareAndDelete(s.Client, pending)
+		c.endpoints[e].unconfirmed.CompareAndSwap(a, nil)
+		c.endpoints[e].timedOutAtNs.Store(0)
 	}
 }
 
 // confirmStaleRoot asks the unconfirmed endpoints again before a stale checkpoint proves history, which retired keys may have forged.
 func (c *Client) confirmStaleRoot(ctx context.Context) {
 	var requests sync.WaitGroup
-	defer requests.Wait()
-	c.rechecks.unconfirmed.Range(func(key, stored any) bool {
-		e, isStale := key.(*apiclient.Client), c.trust.IsStale(c.trust.GetCheckpoint())
-		if isStale {
+	for e, state := range c.endpoints {
+		if a := state.unconfirmed.Load(); a != nil && c.trust.IsStale(c.trust.GetCheckpoint()) {
 			requests.Go(func() {
-				_, _ = c.rechecks.requests.ShareFetch(ctx, e, func(ctx context.Context) (struct{}, error) {
-					stored.(*unconfirmedAdvance).recheckHandovers(ctx, c.limitCrossCheckWait(e, c.options.RequestTimeout))
+				_, _ = c.proofs.rechecks.ShareFetch(ctx, e, func(ctx context.Context) (struct{}, error) {
+					a.recordAnswer(ctx, a.source.runCrossCheck(ctx, c.options.RequestTimeout, a.compareHandovers))
 					return struct{}{}, nil
 				})
 			})
 		}
-		return isStale
-	})
+	}
+	requests.Wait()
 }
 
 // unsharedSource keeps reads from joining a request that may hang since an outage.

@@ -141,14 +141,16 @@ func (e *UnknownError) Error() string {
 // Unwrap returns ErrUnknown.
 func (e *UnknownError) Unwrap() error { return ErrUnknown }
 
-// newGapError returns why round, which lies in the gap before the verified header next, has no result.
+// checkRound returns why first, the first published round from round on, is no answer for round, or nil.
 // An uncertified header proves no gap, because a rival may have been certified for an earlier round.
-func newGapError(round uint64, next *chain.Header, isNextCertified bool) error {
-	switch {
-	case next.IsUnknown(round):
-		return &UnknownError{round, next.Round}
-	case !isNextCertified:
+func checkRound(round uint64, first verifiedRound) error {
+	switch header := first.getHeader(); {
+	case header.IsUnknown(round):
+		return &UnknownError{round, header.Round}
+	case !first.hasCertificate():
 		return &UnknownError{Round: round}
+	case header.Round != round:
+		return &SkippedError{round, header.Round}
 	}
-	return &SkippedError{round, next.Round}
+	return nil
 }

@@ -17,8 +17,8 @@ import (
 // minScanRounds is the first page of a search in rounds of format 1. A node serves a range of that size before other history.
 const minScanRounds = 16
 
-// GetLastPrice returns the newest firm price of pair under its own round and timestamp, also after a delisting.
-// A stale one comes inside a *StaleError. If the pair has never had a price, it fails as GetPrice does.
+// GetLastPrice returns the newest firm price of the latest listing of pair under its own round and timestamp, also after
+// its delisting. A stale one comes inside a *StaleError. If that listing has had no price, it fails as GetPrice does.
 func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) {
 	pair, err := chain.NormalizePair(pair)
 	if err != nil {
@@ -78,11 +78,10 @@ func (c *Client) fetchLatestResult(ctx context.Context, e *apiclient.Client, pai
 
 // findLastPrice returns the newest priced result of pair up to the round of result, or nil if there is none.
 func (c *Client) findLastPrice(ctx context.Context, pair string, result pairResult) (_ *pairResult, err error) {
-	search := lastPriceSearch{client: c, pair: pair}
 	for !result.result.IsPriced() {
 		round := result.result.LastPricedRound
 		if round == 0 {
-			if round, err = search.findEarlierRound(ctx, result); round == 0 {
+			if round, err = c.findEarlierRound(ctx, pair, result); round == 0 {
 				return nil, err
 			}
 		}
@@ -96,95 +95,59 @@ func (c *Client) findLastPrice(ctx context.Context, pair string, result pairResu
 		if err != nil {
 			return nil, err
 		}
-		if result.header.Round != round || !result.isCertified {
-			return nil, newGapError(round, result.header, result.isCertified)
+		if err := checkRound(round, result); err != nil {
+			return nil, err
 		}
 	}
 	return &result, nil
 }
 
-// lastPriceSearch looks behind a result that names no last priced round: one of format 1, or of a listing without a price.
-type lastPriceSearch struct {
-	client *Client
-	pair   string
-	// isClaimed is set once an endpoint has claimed that the pair has had a price.
-	isClaimed bool
-}
-
 // unpricedRange states that a pair has no price in the rounds of format 1 after round after, up to round last.
 type unpricedRange struct{ after, last uint64 }
 
-// findEarlierRound takes an unpriced result. It returns an earlier round whose successors up to that result have no price,
-// or 0 if no earlier round has one.
-func (s *lastPriceSearch) findEarlierRound(ctx context.Context, result pairResult) (round uint64, err error) {
-	checkpoint := s.client.trust.GetCheckpoint()
-	if !result.isListed && !result.needsFormat1Listing(s.pair) {
-		return checkpoint.FindHandoverRound(result.committee.FindFormerPair(s.pair).CommitteeHash), nil
+// findEarlierRound takes an unpriced result that names no last priced round. It returns an earlier round whose successors
+// up to that result have no price, or 0 if no earlier round of the listing has one.
+func (c *Client) findEarlierRound(ctx context.Context, pair string, result pairResult) (uint64, error) {
+	switch {
+	case result.needsFormat1Listing(pair):
+		lastRounds, err := c.listLastListedRounds(ctx, result.committee)
+		return lastRounds[pair], err
+	case !result.isListed:
+		return c.trust.GetCheckpoint().FindHandoverRound(result.committee.FindFormerPair(pair).CommitteeHash), nil
+	case result.header.FormatVersion != chain.Format1:
+		return 0, nil
 	}
-	if err := s.requestClaim(ctx); !s.isClaimed {
+	if isDenied, err := c.isLastPriceDenied(ctx, pair); isDenied || err != nil {
 		return 0, err
 	}
-	if result.isListed && result.header.FormatVersion == chain.Format1 {
-		return s.scanFormat1Rounds(ctx, result.header)
-	}
-	if !result.isListed {
-		lastRounds, err := s.client.listLastListedRounds(ctx, result.committee)
-		// The round is 0 for a pair that the next committee lists again.
-		if round, wasListed := lastRounds[s.pair]; round > 0 || !wasListed {
-			return round, err
-		}
-	}
-	return s.findEarlierListing(ctx, checkpoint, result)
+	return c.scanFormat1Rounds(ctx, pair, result.header)
 }
 
-// findEarlierListing returns the last round of the listing before that of result, or 0.
-func (s *lastPriceSearch) findEarlierListing(ctx context.Context, checkpoint *Checkpoint, result pairResult) (uint64, error) {
-	isSameListing := result.isListed
-	for _, term := range slices.Backward(checkpoint.Terms[:checkpoint.FindTermIndex(result.header.Round)]) {
-		committee, err := s.client.GetCommittee(ctx, term.CommitteeHash)
-		if err != nil {
-			return 0, err
-		}
-		if committee.FindPair(s.pair) < 0 {
-			isSameListing = false
-		} else if !isSameListing {
-			return checkpoint.FindHandoverRound(term.CommitteeHash), nil
-		}
-		if former := committee.FindFormerPair(s.pair); former != nil {
-			return checkpoint.FindHandoverRound(former.CommitteeHash), nil
-		}
-	}
-	return 0, nil
-}
-
-// requestClaim sets isClaimed, unless an endpoint denies that the pair has had a price and no other claims one.
-// Without that denial, the search for a pair that has never had a price would read its whole history.
-func (s *lastPriceSearch) requestClaim(ctx context.Context) error {
-	c := s.client
-	if _, isScanned := c.unpricedRanges.Load(s.pair); isScanned || s.isClaimed {
-		s.isClaimed = true
-		return nil
+// isLastPriceDenied reports whether an endpoint denies that pair has had a price, and no other claims one.
+// Without that denial, the scan for a pair that has never had a price would read its whole history.
+func (c *Client) isLastPriceDenied(ctx context.Context, pair string) (bool, error) {
+	if _, isScanned := c.unpricedRanges.Load(pair); isScanned {
+		return false, nil
 	}
 	var isDenied atomic.Bool
 	endpoints, _ := c.pool.OrderEndpoints()
 	_, err := failover.Hedge(ctx, endpoints, c.options.HedgeDelay, func(ctx context.Context, e *apiclient.Client) (*schema.Price, error) {
-		claim, err := apiclient.GetJSON[schema.Price](ctx, e, "/v1/prices/"+s.pair+"?last_priced=true", schema.MaxPairRoundElements)
+		claim, err := apiclient.GetJSON[schema.Price](ctx, e, "/v1/prices/"+pair+"?last_priced=true", schema.MaxPairRoundElements)
 		if slices.Contains([]string{schema.CodeDelisted, schema.CodeUnknownPair, schema.CodeNeverPriced}, apiclient.GetErrorCode(err)) {
 			isDenied.Store(true)
 		}
 		return claim, err
 	})
-	if s.isClaimed = err == nil; isDenied.Load() {
-		return ctx.Err()
+	if err != nil && isDenied.Load() {
+		return true, ctx.Err()
 	}
-	return err
+	return false, err
 }
 
 // scanFormat1Rounds reads the results before the unpriced header, newest first, and returns the round of the first price, or 0.
 // The client keeps the progress, so that a later search reads only new rounds.
-func (s *lastPriceSearch) scanFormat1Rounds(ctx context.Context, header *chain.Header) (round uint64, _ error) {
-	c := s.client
-	stored, _ := c.unpricedRanges.Load(s.pair)
+func (c *Client) scanFormat1Rounds(ctx context.Context, pair string, header *chain.Header) (round uint64, _ error) {
+	stored, _ := c.unpricedRanges.Load(pair)
 	scanned, _ := stored.(unpricedRange)
 	round = header.PreviousRound
 	for count, kind := uint64(minScanRounds), failover.SmallRead; ; count, kind = min(4*count, MaxRangeRounds), failover.BulkRead {
@@ -195,7 +158,7 @@ func (s *lastPriceSearch) scanFormat1Rounds(ctx context.Context, header *chain.H
 			return 0, nil
 		}
 		results, err := tryEndpoints(ctx, c, kind, func(ctx context.Context, e *apiclient.Client) ([]pairResult, error) {
-			results, err := c.fetchPairRange(ctx, e, s.pair, max(round, count)-count+1, int(min(round, count)))
+			results, err := c.fetchPairRange(ctx, e, pair, max(round, count)-count+1, int(min(round, count)))
 			if err == nil && results[len(results)-1].header.Round < round {
 				return nil, fmt.Errorf("%w: the range ends before the verified round %d", ErrUnavailable, round)
 			}
@@ -208,7 +171,7 @@ func (s *lastPriceSearch) scanFormat1Rounds(ctx context.Context, header *chain.H
 			if result.header.Round != round {
 				continue
 			}
-			c.unpricedRanges.Store(s.pair, unpricedRange{round, header.Round})
+			c.unpricedRanges.Store(pair, unpricedRange{round, header.Round})
 			if result.result.IsPriced() {
 				return round, nil
 			}

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
@@ -48,8 +46,7 @@ func (c *Client) GetPriceHistory(ctx context.Context, pair string, from uint64, 
 	if err := cmp.Or(err, checkRange(from, limit)); err != nil {
 		return nil, err
 	}
-	getHeader := func(result pairResult) *chain.Header { return result.header }
-	results, err := readPage(ctx, c, from, limit, getHeader, func(ctx context.Context, e *apiclient.Client) ([]pairResult, bool, error) {
+	results, err := readPage(ctx, c, from, limit, func(ctx context.Context, e *apiclient.Client) ([]pairResult, bool, error) {
 		results, err := c.fetchPairRange(ctx, e, pair, from, limit)
 		return results, len(results) == limit, err
 	})
@@ -104,6 +101,9 @@ func (c *Client) convertPairResult(pair string, result pairResult) (*Price, erro
 }
 
 func (c *Client) getCachedResult(key pairRound) (result pairResult, isCached bool) {
+	if snapshot := c.getCachedRound(key.round); snapshot != nil {
+		return snapshot.getPairResult(key.pair), true
+	}
 	c.refreshAgingRoot()
 	result, isCached = c.pairResults.Get(key)
 	return result, isCached && c.trust.IsVerified(result.header.Hash())
@@ -149,15 +149,7 @@ func (c *Client) fetchPairResults(ctx context.Context, e *apiclient.Client, pair
 	if err != nil {
 		return nil, err
 	}
-	var searches errgroup.Group
-	for index, result := range results {
-		if !result.isCertified {
-			searches.Go(func() error {
-				return s.findCertifiedBase(ctx, result.header, func(found *Snapshot) { results[index] = found.getPairResult(pair) })
-			})
-		}
-	}
-	return results, searches.Wait()
+	return certifyBases(ctx, s, results, func(found *Snapshot) pairResult { return found.getPairResult(pair) })
 }
 
 // hasHistoryProofs reports whether the network has reached format 2. Nodes of earlier releases refuse a request for proofs.

@@ -3,8 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,13 +18,8 @@ const pollCheckInterval = 100 * time.Millisecond
 // pollState belongs to the requests for a round that is overdue. A read or a stream relies on one endpoint,
 // which may be paused, lag or hide that round.
 type pollState struct {
+	// mutex guards followedSince and newest.
 	mutex sync.Mutex
-	// nextTimes has the earliest time of the next poll of each endpoint.
-	nextTimes map[*apiclient.Client]time.Time
-	// lastPolls has the last poll of each endpoint.
-	lastPolls map[*apiclient.Client]poll
-	// timeoutTimes has the time at which a cross-check last timed out at each endpoint.
-	timeoutTimes map[*apiclient.Client]time.Time
 	// followedSince is when the first subscription began.
 	followedSince time.Time
 	// newest is the newest answer.
@@ -101,40 +94,34 @@ func (c *Client) findNewerRound(ctx context.Context, source *apiclient.Client, a
 
 // waitForPolls returns the newest answer to any poll, or nil.
 func (c *Client) waitForPolls(ctx context.Context) *Snapshot {
-	c.polls.mutex.Lock()
-	polls := slices.Collect(maps.Values(c.polls.lastPolls))
-	c.polls.mutex.Unlock()
-	for _, poll := range polls {
-		failover.WaitForTask(ctx, poll.done, time.Until(poll.deadline))
+	for _, state := range c.endpoints {
+		if poll := state.lastPoll.Load(); poll != nil {
+			failover.WaitForTask(ctx, poll.done, time.Until(poll.deadline))
+		}
 	}
-
 	c.polls.mutex.Lock()
 	defer c.polls.mutex.Unlock()
 	return c.polls.newest
 }
 
-// startPolls asks each endpoint but excluded for its latest round, unless it has a poll that runs or has just ended.
+// startPolls asks each endpoint but excluded for its latest round, unless it has a poll that runs or has just begun.
 func (c *Client) startPolls(excluded *apiclient.Client) {
 	c.polls.mutex.Lock()
 	defer c.polls.mutex.Unlock()
-	for _, e := range c.pool.Endpoints {
-		if now := time.Now(); e != excluded && !now.Before(c.polls.nextTimes[e]) {
-			done := make(chan struct{})
-			c.polls.nextTimes[e] = now.Add(c.options.RequestTimeout + c.computeOverdueDelay())
-			c.polls.lastPolls[e] = poll{done, now.Add(c.options.HedgeDelay)}
-			if now.Sub(c.polls.timeoutTimes[e]) < c.options.HedgeDelay {
-				c.polls.lastPolls[e] = poll{done, now}
-			}
-			c.tasks.Start(func(ctx context.Context) { c.pollLatestRound(ctx, e, done) })
+	for e, state := range c.endpoints {
+		if e == excluded {
+			continue
+		}
+		next := &poll{make(chan struct{}), time.Now().Add(c.options.HedgeDelay)}
+		if time.Since(time.Unix(0, state.timedOutAtNs.Load())) < c.options.HedgeDelay {
+			// The caller has just waited for e in vain.
+			next.deadline = time.Now()
+		}
+		runPoll := func(ctx context.Context) { c.pollLatestRound(ctx, e, next.done) }
+		if _, isStarted := state.polls.StartIfDue(c.tasks, time.Now(), c.computeOverdueDelay(), runPoll); isStarted {
+			state.lastPoll.Store(next)
 		}
 	}
-}
-
-// recordTimeout keeps a read that has just waited for e in vain from waiting for its poll too.
-func (c *Client) recordTimeout(e *apiclient.Client) {
-	c.polls.mutex.Lock()
-	defer c.polls.mutex.Unlock()
-	c.polls.timeoutTimes[e] = time.Now()
 }
 
 func (c *Client) pollLatestRound(ctx context.Context, e *apiclient.Client, done chan<- struct{}) {
@@ -144,7 +131,6 @@ func (c *Client) pollLatestRound(ctx context.Context, e *apiclient.Client, done 
 	snapshot, _, err := c.fetchLatestRound(ctx, e)
 
 	c.polls.mutex.Lock()
-	c.polls.nextTimes[e] = time.Now().Add(c.computeOverdueDelay())
 	c.polls.newest = selectNewer(c.polls.newest, snapshot)
 	c.polls.mutex.Unlock()
 	close(done)

@@ -26,16 +26,10 @@ func readHistory[T any](
 	if err := c.checkHistoryAccess(ctx); err != nil {
 		return zero, err
 	}
-	return fetchHistory(ctx, c, kind, lastRound, attempt)
-}
-
-// fetchHistory is readHistory for a caller that has passed checkHistoryAccess.
-func fetchHistory[T any](
-	ctx context.Context, c *Client, kind failover.ReadKind, lastRound uint64, attempt failover.AttemptFunc[T],
-) (zero T, _ error) {
 	c.prepareRoot(ctx, lastRound)
+	root := c.trust.GetCheckpoint()
 	value, err := tryEndpoints(ctx, c, kind, attempt)
-	if c.advanceRootAfter(ctx, err) {
+	if c.advanceRootAfter(ctx, root, err) {
 		value, err = tryEndpoints(ctx, c, kind, attempt)
 	}
 	if err := cmp.Or(c.checkTruncation(), err); err != nil {
@@ -44,10 +38,9 @@ func fetchHistory[T any](
 	return value, nil
 }
 
-// advanceRootAfter reads the latest round if err shows that the checkpoint could not prove an answer. That finds a handover,
+// advanceRootAfter reads the latest round if err shows that root could not prove an answer. That finds a handover,
 // a truncation or a fork behind the failure. It reports whether the checkpoint has advanced.
-func (c *Client) advanceRootAfter(ctx context.Context, err error) (hasAdvanced bool) {
-	root := c.trust.GetCheckpoint()
+func (c *Client) advanceRootAfter(ctx context.Context, root *Checkpoint, err error) (hasAdvanced bool) {
 	needsLaterCommittee := errors.Is(err, trust.ErrRetired) && c.trust.IsStale(root)
 	if !needsLaterCommittee && !errors.Is(err, errNoProof) {
 		return false
@@ -76,8 +69,8 @@ func (c *Client) refreshAgingRoot() {
 // startRootRefresh reads the latest round in the background, so that callers with short deadlines complete it too.
 // done is closed at the end of that read, or of a recent one.
 func (c *Client) startRootRefresh() (done <-chan struct{}) {
-	done, _ = c.rootRefreshes.StartIfDue(c.tasks, c.now(), min(rootRefreshInterval, c.options.MaxCheckpointAge/4), func(ctx context.Context) {
-		_, _ = c.readLatestRound(ctx) // The read of history may succeed where this one fails.
-	})
+	interval := min(rootRefreshInterval, c.options.MaxCheckpointAge/4)
+	// The read of history may succeed where this one fails.
+	done, _ = c.rootRefreshes.StartIfDue(c.tasks, c.now(), interval, func(ctx context.Context) { _, _ = c.readLatestRound(ctx) })
 	return done
 }

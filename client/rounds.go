@@ -20,26 +20,31 @@ import (
 const MaxRangeRounds = 1000
 
 // GetRound returns a past round, whatever its age. It fails with a *SkippedError, an *UnknownError or ErrNotPublished.
-func (c *Client) GetRound(ctx context.Context, round uint64) (*Snapshot, error) {
-	if err := cmp.Or(checkRoundNumber(round), c.checkHistoryAccess(ctx)); err != nil {
+func (c *Client) GetRound(ctx context.Context, round uint64) (_ *Snapshot, err error) {
+	if err := checkRoundNumber(round); err != nil {
 		return nil, err
 	}
-	if snapshot := c.getCachedRound(round); snapshot != nil {
-		return snapshot, nil
-	}
-	snapshot, err := c.roundReads.ShareOrRepeatFetch(ctx, round, isFinalAnswer, func(ctx context.Context) (*Snapshot, error) {
-		return fetchHistory(ctx, c, failover.SmallRead, round, func(ctx context.Context, e *apiclient.Client) (*Snapshot, error) {
-			snapshots, _, err := c.fetchRange(ctx, e, round, 1)
-			if err != nil {
-				return nil, err
-			}
-			return snapshots[0], nil
+	snapshot := c.getCachedRound(round)
+	if snapshot != nil {
+		err = c.checkHistoryAccess(ctx)
+	} else {
+		snapshot, err = c.roundReads.ShareOrRepeatFetch(ctx, round, isFinalAnswer, func(ctx context.Context) (*Snapshot, error) {
+			return readHistory(ctx, c, failover.SmallRead, round, func(ctx context.Context, e *apiclient.Client) (*Snapshot, error) {
+				snapshots, _, err := c.fetchRange(ctx, e, round, 1)
+				if err != nil {
+					return nil, err
+				}
+				return snapshots[0], nil
+			})
 		})
-	})
-	if err == nil && (snapshot.Header.Round != round || !snapshot.round.IsCertified()) {
-		return nil, newGapError(round, &snapshot.Header, snapshot.round.IsCertified())
 	}
-	return snapshot, err
+	if err == nil {
+		err = checkRound(round, snapshot)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, nil
 }
 
 // getCachedRound returns nil unless round is in memory, and still proven to be in the chain.
@@ -63,8 +68,7 @@ func (c *Client) GetRounds(ctx context.Context, from uint64, limit int) ([]*Snap
 	if err := checkRange(from, limit); err != nil {
 		return nil, err
 	}
-	getHeader := func(snapshot *Snapshot) *chain.Header { return &snapshot.Header }
-	page, err := readPage(ctx, c, from, limit, getHeader, func(ctx context.Context, e *apiclient.Client) ([]*Snapshot, bool, error) {
+	page, err := readPage(ctx, c, from, limit, func(ctx context.Context, e *apiclient.Client) ([]*Snapshot, bool, error) {
 		return c.fetchRange(ctx, e, from, limit)
 	})
 	if err != nil {
@@ -77,7 +81,7 @@ func (c *Client) GetRounds(ctx context.Context, from uint64, limit int) ([]*Snap
 	return page, nil
 }
 
-// fetchRange returns 1 to limit verified rounds from round from on. isFull is false if e had room for more.
+// fetchRange returns 1 to limit verified rounds from round from on. isFull is false if e had ample room for more.
 func (c *Client) fetchRange(ctx context.Context, e *apiclient.Client, from uint64, limit int) (_ []*Snapshot, isFull bool, _ error) {
 	rounds, err := e.GetRange(ctx, from, limit)
 	if err != nil {
@@ -87,13 +91,13 @@ func (c *Client) fetchRange(ctx context.Context, e *apiclient.Client, from uint6
 		return nil, false, err
 	}
 	snapshots, err := c.newSource(e).verifyPastRounds(ctx, rounds)
-	return snapshots, len(rounds) == limit || apiclient.ReachesPageBytes(rounds), err
+	return snapshots, len(rounds) == limit || len(rounds)*len(rounds[0].Encode()) >= apiclient.MaxPageBytes/2, err
 }
 
 // readPage also asks the next endpoint after a page that is not full and ends below a verified round, and then returns
 // the longest one. An endpoint could otherwise make a caller spend a timeout on each round.
-func readPage[T any](
-	ctx context.Context, c *Client, from uint64, limit int, getHeader func(T) *chain.Header,
+func readPage[T verifiedRound](
+	ctx context.Context, c *Client, from uint64, limit int,
 	fetchPage func(context.Context, *apiclient.Client) (page []T, isFull bool, err error),
 ) ([]T, error) {
 	var longest []T // Only a bulk read writes it, whose attempts never overlap.
@@ -104,13 +108,13 @@ func readPage[T any](
 	page, err := readHistory(ctx, c, kind, from+uint64(limit)-1, func(ctx context.Context, e *apiclient.Client) ([]T, error) {
 		newestRound := c.getNewestRound()
 		page, isFull, err := fetchPage(ctx, e)
-		if err != nil || isFull || len(c.pool.Endpoints) == 1 || getHeader(page[len(page)-1]).Round >= newestRound {
+		if err != nil || isFull || len(c.pool.Endpoints) == 1 || page[len(page)-1].getHeader().Round >= newestRound {
 			return page, err
 		}
 		if len(page) > len(longest) {
 			longest = page
 		}
-		return nil, fmt.Errorf("the successor of round %d is %w", getHeader(page[len(page)-1]).Round, ErrNotPublished)
+		return nil, fmt.Errorf("the successor of round %d is %w", page[len(page)-1].getHeader().Round, ErrNotPublished)
 	})
 	if err != nil && longest != nil && ctx.Err() == nil && cmp.Or(c.trust.CheckRoot(), c.checkTruncation()) == nil {
 		return longest, nil

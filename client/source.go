@@ -23,10 +23,10 @@ type source struct {
 
 // proofFetches are shared, because all subscriptions of a client need the same proofs at the same instant, as at a handover.
 type proofFetches struct {
-	committees failover.SharedFetches[proofKey, *chain.Committee]
-	handovers  failover.SharedFetches[proofKey, []chain.CertifiedHeader]
-	paths      failover.SharedFetches[proofKey, *chain.HistoryProof]
-	forks      failover.SharedFetches[*apiclient.Client, struct{}]
+	committees      failover.SharedFetches[proofKey, *chain.Committee]
+	handovers       failover.SharedFetches[proofKey, []chain.CertifiedHeader]
+	paths           failover.SharedFetches[proofKey, *chain.HistoryProof]
+	rechecks, forks failover.SharedFetches[*apiclient.Client, struct{}]
 }
 
 type proofKey struct {

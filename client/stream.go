@@ -81,7 +81,7 @@ func (s *stream) follow(from uint64) error {
 	for {
 		start := time.Now()
 		batch := s.waitForBatch()
-		if len(batch) == 0 && s.nextRound != 0 && s.client.streamedRounds[s.endpoint].Load() >= s.nextRound {
+		if len(batch) == 0 && s.nextRound != 0 && s.client.endpoints[s.endpoint].streamedRound.Load() >= s.nextRound {
 			// Another subscription has that round from this endpoint, so the link is only congested.
 			batch, _ = s.receiveBatch(s.client.options.RequestTimeout)
 		}
@@ -112,11 +112,9 @@ func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 	c, e := s.client, s.endpoint
 	c.loadForkIfDue(s.ctx)
 	start := time.Now()
-	snapshots, err := failover.RunWithTimeout(
-		s.ctx,
-		c.options.RequestTimeout,
-		func(ctx context.Context) ([]*Snapshot, error) { return s.verifyRounds(ctx, rounds) },
-	)
+	snapshots, err := failover.RunWithTimeout(s.ctx, c.options.RequestTimeout, func(ctx context.Context) ([]*Snapshot, error) {
+		return s.verifyRounds(ctx, rounds)
+	})
 	if err != nil {
 		return err
 	}
@@ -127,8 +125,8 @@ func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 	s.nextRound = last.Header.Round + 1
 	s.isAtLatest = false
 	s.extraDelay -= s.extraDelay / 8
-	if s.parent.Round > c.streamedRounds[e].Load() {
-		c.streamedRounds[e].Store(s.parent.Round)
+	if streamed := &c.endpoints[e].streamedRound; s.parent.Round > streamed.Load() {
+		streamed.Store(s.parent.Round)
 	}
 	isStale := c.isStale(s.parent)
 	if !isStale {
@@ -179,7 +177,6 @@ func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Sn
 		}
 		defer c.provingSlots.Release(1)
 	}
-	proofs := source{s.endpoint, c, s.verifier}
 	snapshots, err := s.verifyBatch(ctx, rounds)
 	if err != nil || s.parent == nil {
 		return snapshots, cmp.Or(err, trust.CheckFirstRound(first, s.from))
@@ -197,18 +194,19 @@ func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Sn
 	mayHideTruncation := first.Supersedes(s.parent) && first.PreviousRound > s.parent.Round
 	if !mayHideTruncation && s.parent.Height > 0 && chain.CheckSameChain(s.parent, first) != nil {
 		parent := chain.CertifiedHeader{Header: *s.parent, HeaderHash: s.parent.Hash()}
-		return nil, s.verifier.RaiseFork(ctx, proofs, &ForkError{Trusted: parent, Conflicting: chain.NewCertifiedHeader(rounds[0])})
+		return nil, s.verifier.RaiseFork(ctx, s.getSource(), &ForkError{Trusted: parent, Conflicting: chain.NewCertifiedHeader(rounds[0])})
 	}
 	return nil, trust.MarkUnverifiable(err)
 }
 
+func (s *stream) getSource() source { return source{s.endpoint, s.client, s.verifier} }
+
 // verifyBatch verifies consecutive rounds. A view does not wait for the certificate of a restart's base, whose successor replaces it.
 func (s *stream) verifyBatch(ctx context.Context, rounds []*chain.Round) ([]*Snapshot, error) {
-	proofs := source{s.endpoint, s.client, s.verifier}
 	if s.skipsBacklog {
-		return proofs.verifyRounds(ctx, rounds, nil)
+		return s.getSource().verifyRounds(ctx, rounds, nil)
 	}
-	return proofs.verifyPastRounds(ctx, rounds)
+	return s.getSource().verifyPastRounds(ctx, rounds)
 }
 
 // verifyLatestRounds verifies the first rounds of a stream from the latest round.
@@ -308,4 +306,27 @@ func (s *stream) receiveBatch(timeout time.Duration) (batch []*chain.Round, isOp
 		addRound(<-s.rounds)
 	}
 	return batch, true
+}
+
+// lagMonitor detects an endpoint that keeps a subscriber behind by sending each round before the silence timeout.
+type lagMonitor struct {
+	window, period time.Duration
+	// waitTime excludes the time spent waiting for the consumer.
+	waitTime   time.Duration
+	roundCount int
+	wasBehind  bool
+}
+
+// recordBatch reports whether the subscriber has stayed behind for a whole window, and has received too few rounds in it:
+// under a page of history if another endpoint may be faster, and else stale rounds at under twice the chain's rate.
+func (m *lagMonitor) recordBatch(roundCount int, isStale, hasAlternative bool) (isLagging bool) {
+	m.roundCount += roundCount
+	isBehind := isStale || hasAlternative && m.wasBehind
+	m.wasBehind = hasAlternative
+	if isBehind && m.waitTime < m.window {
+		return false
+	}
+	isSlow := hasAlternative && m.roundCount < MaxRangeRounds || time.Duration(m.roundCount)*m.period < 2*m.waitTime
+	m.waitTime, m.roundCount = 0, 0
+	return isBehind && isSlow
 }

@@ -210,7 +210,7 @@ func (s *Subscription) recordStreamEnd(e *apiclient.Client, err error, duration 
 		s.returnDelay = min(2*s.returnDelay, maxReturnDelay)
 		return
 	}
-	c.advanceRootAfter(s.ctx, err)
+	c.advanceRootAfter(s.ctx, c.trust.GetCheckpoint(), err)
 	if errors.Is(err, errSilent) {
 		s.extraDelay = min(2*s.extraDelay+minOverdueDelay, c.options.RequestTimeout)
 		// Silence before round 1 is overdue is no failure. The endpoints still rotate, because the local clock may be slow.

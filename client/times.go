@@ -16,8 +16,7 @@ import (
 // successor proves. It fails with ErrBeforeFirstRound, with ErrNotPublished until that successor exists, with an *UnknownError
 // if a restart may have dropped that round, and with a *StaleError that carries the round if that was already stale at that time.
 func (c *Client) GetRoundAtTime(ctx context.Context, at time.Time) (*Snapshot, error) {
-	getHeader := func(snapshot *Snapshot) (*chain.Header, bool) { return &snapshot.Header, snapshot.round.IsCertified() }
-	snapshot, err := readAtTime(ctx, c, at, getHeader, func(ctx context.Context, e *apiclient.Client, query string) ([]*Snapshot, error) {
+	snapshot, err := readAtTime(ctx, c, at, func(ctx context.Context, e *apiclient.Client, query string) ([]*Snapshot, error) {
 		rounds, err := e.GetRounds(ctx, "/v1/rounds?format=binary&limit=2&"+query, 2)
 		if err != nil {
 			return nil, err
@@ -41,8 +40,7 @@ func (c *Client) GetPriceAtTime(ctx context.Context, pair string, at time.Time) 
 	if err != nil {
 		return nil, err
 	}
-	getHeader := func(result pairResult) (*chain.Header, bool) { return result.header, result.isCertified }
-	result, err := readAtTime(ctx, c, at, getHeader, func(ctx context.Context, e *apiclient.Client, query string) ([]pairResult, error) {
+	result, err := readAtTime(ctx, c, at, func(ctx context.Context, e *apiclient.Client, query string) ([]pairResult, error) {
 		return c.fetchPairResults(ctx, e, pair, query, 2)
 	})
 	if err != nil {
@@ -65,9 +63,8 @@ func (c *Client) checkAgeAt(header *chain.Header, at time.Time) *StaleError {
 }
 
 // readAtTime returns the newest round up to at. fetchRange returns the one or two verified rounds that query selects.
-func readAtTime[T any](
-	ctx context.Context, c *Client, at time.Time, getHeader func(T) (header *chain.Header, isCertified bool),
-	fetchRange func(ctx context.Context, e *apiclient.Client, query string) ([]T, error),
+func readAtTime[T verifiedRound](
+	ctx context.Context, c *Client, at time.Time, fetchRange func(ctx context.Context, e *apiclient.Client, query string) ([]T, error),
 ) (zero T, _ error) {
 	timeMs := at.UnixMilli()
 	attempt := func(ctx context.Context, e *apiclient.Client) ([]T, error) {
@@ -75,9 +72,7 @@ func readAtTime[T any](
 		if err != nil {
 			return nil, err
 		}
-		first, _ := getHeader(rounds[0])
-		last, _ := getHeader(rounds[len(rounds)-1])
-		switch {
+		switch first, last := rounds[0].getHeader(), rounds[len(rounds)-1].getHeader(); {
 		case first.TimestampMs > timeMs:
 			return rounds, checkStart(first, timeMs)
 		case last.TimestampMs <= timeMs && last != first:
@@ -92,13 +87,12 @@ func readAtTime[T any](
 		return zero, err
 	}
 
-	first, isCertified := getHeader(rounds[0])
-	last, isLastCertified := getHeader(rounds[len(rounds)-1])
-	gapErr := newGapError(first.Round+1, last, isLastCertified)
+	first, last := rounds[0].getHeader(), rounds[len(rounds)-1].getHeader()
+	gapErr := checkRound(first.Round+1, rounds[len(rounds)-1])
 	switch {
 	case first.TimestampMs > timeMs:
 		return zero, fmt.Errorf("%s is %w, whose timestamp is %s", formatTime(timeMs), ErrBeforeFirstRound, formatTime(first.TimestampMs))
-	case !isCertified:
+	case !rounds[0].hasCertificate():
 		return zero, &UnknownError{Round: first.Round}
 	case last.Round > first.Round+1 && timeMs >= first.TimestampMs+c.genesis.PeriodMs && errors.Is(gapErr, ErrUnknown):
 		return zero, gapErr

@@ -17,6 +17,18 @@ import (
 // all subscriptions of a client share. A larger one is catch-up, for which a batched pairing is faster.
 const maxSharedBatchRounds = 8
 
+// verifiedRound is a *Snapshot or a pairResult.
+type verifiedRound interface {
+	getHeader() *chain.Header
+	// hasCertificate is false for the base of a restart without its own certificate.
+	hasCertificate() bool
+}
+
+func (s *Snapshot) getHeader() *chain.Header  { return &s.Header }
+func (s *Snapshot) hasCertificate() bool      { return s.round.IsCertified() }
+func (r pairResult) getHeader() *chain.Header { return r.header }
+func (r pairResult) hasCertificate() bool     { return r.isCertified }
+
 // verifyRounds checks that the one or more rounds are consecutive rounds of the trusted chain, with valid results and certificates.
 // The result includes any base of a restart that has no certificate of its own, which the caller must not expose.
 func (s source) verifyRounds(ctx context.Context, rounds []*chain.Round, window *chain.HistoryWindow) ([]*Snapshot, error) {
@@ -86,41 +98,38 @@ func (c *Client) decodeRound(ctx context.Context, source trust.Source, decoded *
 	return round, committee, trust.MarkUnverifiable(err)
 }
 
-// verifyPastRounds is verifyRounds, and gives each base of a restart its own certificate if any endpoint has that.
+// certifyBases replaces each base of a restart in rounds, whose own certificate the endpoint of s hides or lacks,
+// if another endpoint supplies that within half a RequestTimeout. It fails only if ctx ends.
+func certifyBases[T verifiedRound](ctx context.Context, s source, rounds []T, convert func(*Snapshot) T) ([]T, error) {
+	var searches errgroup.Group
+	for index, base := range rounds {
+		if base.hasCertificate() {
+			continue
+		}
+		searches.Go(func() error {
+			searchCtx, cancel := context.WithTimeout(ctx, s.client.options.RequestTimeout/2)
+			defer cancel()
+			fetch := func(ctx context.Context, e *apiclient.Client) ([]*Snapshot, error) {
+				answer, err := e.GetRange(ctx, base.getHeader().Round, 1)
+				if err != nil || !answer[0].IsCertified() || answer[0].Header.Hash() != base.getHeader().Hash() {
+					return nil, ErrUnknown
+				}
+				return source{e, s.client, s.verifier}.verifyRounds(ctx, answer, nil)
+			}
+			if found, _ := failover.Hedge(searchCtx, s.listOtherEndpoints(), 0, fetch); found != nil {
+				rounds[index] = convert(found[0])
+			}
+			return ctx.Err()
+		})
+	}
+	return rounds, searches.Wait()
+}
+
+// verifyPastRounds is verifyRounds with certifyBases.
 func (s source) verifyPastRounds(ctx context.Context, rounds []*chain.Round) ([]*Snapshot, error) {
 	snapshots, err := s.verifyRounds(ctx, rounds, nil)
 	if err != nil {
 		return nil, err
 	}
-	var searches errgroup.Group
-	for index, snapshot := range snapshots {
-		if !snapshot.round.IsCertified() {
-			searches.Go(func() error {
-				return s.findCertifiedBase(ctx, &snapshot.Header, func(found *Snapshot) { snapshots[index] = found })
-			})
-		}
-	}
-	return snapshots, searches.Wait()
-}
-
-// findCertifiedBase takes the verified header of a restart's base, whose own certificate the endpoint of s hides or lacks.
-// It calls onFound if another endpoint supplies that within half a RequestTimeout, and fails only if ctx ends.
-func (s source) findCertifiedBase(ctx context.Context, base *chain.Header, onFound func(*Snapshot)) error {
-	searchCtx, cancel := context.WithTimeout(ctx, s.client.options.RequestTimeout/2)
-	defer cancel()
-	found, _ := failover.Hedge(searchCtx, s.listOtherEndpoints(), 0, func(ctx context.Context, e *apiclient.Client) (*Snapshot, error) {
-		rounds, err := e.GetRange(ctx, base.Round, 1)
-		if err != nil || !rounds[0].IsCertified() || rounds[0].Header.Hash() != base.Hash() {
-			return nil, ErrUnknown
-		}
-		snapshots, err := source{e, s.client, s.verifier}.verifyRounds(ctx, rounds, nil)
-		if err != nil {
-			return nil, err
-		}
-		return snapshots[0], nil
-	})
-	if found != nil {
-		onFound(found)
-	}
-	return ctx.Err()
+	return certifyBases(ctx, s, snapshots, func(found *Snapshot) *Snapshot { return found })
 }

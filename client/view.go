@@ -122,29 +122,27 @@ func (v *View) readPrice(pair string, price *Price) (*Price, error) {
 
 // GetPriceWithin is Snapshot.GetPriceWithin for the newest round. It also fails as GetLatestRound does.
 func (v *View) GetPriceWithin(pair string, toleranceBps int, maxEvidenceAge time.Duration) (*Price, error) {
-	snapshot, err := v.getSnapshot(v.state.Load())
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.GetPriceWithin(pair, toleranceBps, maxEvidenceAge)
+	return readViewValue(v, pair, func(s *Snapshot, pair string) (*Price, error) {
+		return s.GetPriceWithin(pair, toleranceBps, maxEvidenceAge)
+	})
 }
 
 // GetResult is Snapshot.GetResult for the newest round. It also fails as GetLatestRound does.
 func (v *View) GetResult(pair string) (*Result, error) {
-	snapshot, err := v.getSnapshot(v.state.Load())
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.GetResult(pair)
+	return readViewValue(v, pair, (*Snapshot).GetResult)
 }
 
 // GetRate returns the rate of pair in the newest round. It fails as GetLatestRound and Snapshot.GetRate do.
 func (v *View) GetRate(pair string) (*Rate, error) {
+	return readViewValue(v, pair, (*Snapshot).GetRate)
+}
+
+func readViewValue[T any](v *View, pair string, getValue func(*Snapshot, string) (*T, error)) (*T, error) {
 	snapshot, err := v.getSnapshot(v.state.Load())
 	if err != nil {
 		return nil, err
 	}
-	return snapshot.GetRate(pair)
+	return getValue(snapshot, pair)
 }
 
 // WaitForRound returns the newest round once it is fresh and above round after. A slow caller skips rounds.

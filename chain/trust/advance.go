@@ -119,3 +119,34 @@ func (v *Verifier) VerifyUnretired(ctx context.Context, source Source, header *c
 	}
 	return v.reportConflict(ctx, source, root, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *header})
 }
+
+// followHandovers verifies the handovers that lead from the next committee of root to that of header, and then header's certificate.
+// It returns those handovers. Each pairing check proves one more term or ends the search, so source cannot cause any other work.
+func (v *Verifier) followHandovers(
+	ctx context.Context, source Source, root *Checkpoint, header *chain.CertifiedHeader,
+) (handovers []*chain.CertifiedHeader, err error) {
+	var page []chain.CertifiedHeader
+	for hash, previousRound := root.Header.NextCommitteeHash, uint64(0); hash != header.CommitteeHash; page = page[1:] {
+		if len(page) == 0 {
+			if page, err = source.GetHandovers(ctx, hash); err != nil {
+				return nil, err
+			}
+		}
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case len(page) == 0 || page[0].Round >= header.Round || page[0].Round <= previousRound:
+			return nil, NewUnverifiableError("no handover leads to committee %s of round %d", header.CommitteeHash, header.Round)
+		case page[0].CommitteeHash != hash:
+			return nil, NewUnverifiableError("handovers[%d] has committee_hash %s, expected %s",
+				len(handovers), page[0].CommitteeHash, hash)
+		case !page[0].IsHandover():
+			return nil, NewUnverifiableError("handovers[%d], round %d, names no new committee", len(handovers), page[0].Round)
+		}
+		if err := v.VerifyCertificate(ctx, source, &page[0]); err != nil {
+			return nil, err
+		}
+		handovers, hash, previousRound = append(handovers, &page[0]), page[0].NextCommitteeHash, page[0].Round
+	}
+	return handovers, v.VerifyCertificate(ctx, source, header)
+}

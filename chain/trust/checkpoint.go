@@ -150,27 +150,27 @@ func (c *Checkpoint) GetCertifiedHeader() *chain.CertifiedHeader {
 // CheckHeader returns an error if header contradicts the checkpoint. It does not verify a
 // certificate, and accepts any later header of a committee that the checkpoint does not know.
 func (c *Checkpoint) CheckHeader(header *chain.Header) error {
-	if err := c.checkCommittee(header); err != nil {
+	isActive := header.CommitteeHash == c.FindTerm(header.Round).CommitteeHash && !c.Header.Retires(header)
+	isUnknownSuccessor := header.Round > c.Header.Round && !c.HasCommittee(header.CommitteeHash)
+	switch err := c.checkForm(header); {
+	case err != nil:
 		return err
-	}
-	if header.Round <= c.Header.Round && header.NextCommitteeHash != c.FindTerm(header.Round+1).CommitteeHash {
+	case !isActive && !isUnknownSuccessor:
+		return fmt.Errorf("round %d has committee_hash %s, which is not active in that round", header.Round, header.CommitteeHash)
+	case header.Round <= c.Header.Round && header.NextCommitteeHash != c.FindTerm(header.Round+1).CommitteeHash:
 		return fmt.Errorf("round %d has next_committee_hash %s, which contradicts the verified handovers",
 			header.Round, header.NextCommitteeHash)
 	}
 	return chain.CheckSameChain(&c.Header, header)
 }
 
-// checkCommittee returns an error if no certificate can place header on the chain of the checkpoint.
-func (c *Checkpoint) checkCommittee(header *chain.Header) error {
-	isActive := header.CommitteeHash == c.FindTerm(header.Round).CommitteeHash && !c.Header.Retires(header)
-	isUnknownSuccessor := header.Round > c.Header.Round && !c.HasCommittee(header.CommitteeHash)
+// checkForm returns an error if header belongs to no chain of the checkpoint's network.
+func (c *Checkpoint) checkForm(header *chain.Header) error {
 	switch {
 	case header.Round == 0 || header.Round > chain.MaxRound:
 		return fmt.Errorf("round is %d, expected 1 to %d", header.Round, uint64(chain.MaxRound))
 	case header.NetworkID != c.Header.NetworkID:
 		return fmt.Errorf("round %d has network_id %s, the genesis file has %s", header.Round, header.NetworkID, c.Header.NetworkID)
-	case !isActive && !isUnknownSuccessor:
-		return fmt.Errorf("round %d has committee_hash %s, which is not active in that round", header.Round, header.CommitteeHash)
 	}
 	return nil
 }

@@ -3,7 +3,7 @@ package trust
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -190,15 +190,7 @@ func (v *Verifier) checkLinks(ctx context.Context, source Source, headers []*cha
 }
 
 func (v *Verifier) checkForm(header *chain.CertifiedHeader) error {
-	switch networkID := v.GetCheckpoint().Header.NetworkID; {
-	case header.CheckFormat() != nil:
-		return header.CheckFormat()
-	case header.Round == 0 || header.Round > chain.MaxRound:
-		return fmt.Errorf("round is %d, expected 1 to %d", header.Round, uint64(chain.MaxRound))
-	case header.NetworkID != networkID:
-		return fmt.Errorf("round %d has network_id %s, the genesis file has %s", header.Round, header.NetworkID, networkID)
-	}
-	return header.CheckHash()
+	return cmp.Or(header.CheckFormat(), v.GetCheckpoint().checkForm(&header.Header), header.CheckHash())
 }
 
 // verifyLastHeader returns a checkpoint whose chain holds the last of the linked headers, and whether only its own certificate
@@ -235,4 +227,66 @@ func (v *Verifier) replaceCheckpoint(root *Checkpoint, next Checkpoint) (isRepla
 	next.Truncation = MergeTruncations(current.Truncation, next.Truncation)
 	v.storeCheckpoint(next)
 	return true
+}
+
+// GetLoadedCommittee returns the document with the given hash if it is in memory, and else nil.
+func (v *Verifier) GetLoadedCommittee(hash chain.Hash) *chain.Committee {
+	if hash == v.options.Genesis.Committee.Hash() {
+		return v.options.Genesis.Committee
+	}
+	committee, _ := v.committees.Get(hash)
+	return committee
+}
+
+// AddCommittee keeps a document in memory. It needs no trust, because headers name committees by hash.
+func (v *Verifier) AddCommittee(committee *chain.Committee) {
+	v.committees.Add(committee.Hash(), committee)
+}
+
+// LoadCommittee returns the document with the given hash.
+func (v *Verifier) LoadCommittee(ctx context.Context, source Source, hash chain.Hash) (*chain.Committee, error) {
+	if committee := v.GetLoadedCommittee(hash); committee != nil {
+		return committee, nil
+	}
+	committee, err := source.GetCommittee(ctx, hash)
+	if err != nil {
+		return nil, err
+	}
+	if committee.Hash() != hash {
+		return nil, NewUnverifiableError("committee document has hash %s, expected %s", committee.Hash(), hash)
+	}
+	v.AddCommittee(committee)
+	return committee, nil
+}
+
+// VerifyCertificate checks the certificate of header, or of the restart whose base it is, under the committee that header names.
+// It does not check that this committee was active.
+func (v *Verifier) VerifyCertificate(ctx context.Context, source Source, header *chain.CertifiedHeader) error {
+	if err := v.checkForm(header); err != nil {
+		return MarkUnverifiable(err)
+	}
+	if v.hasCertificate(header) {
+		return nil
+	}
+	committee, err := v.LoadCommittee(ctx, source, header.CommitteeHash)
+	if err != nil {
+		return err
+	}
+
+	mutex := &v.certificateMutexes[header.HeaderHash[0]]
+	mutex.Lock()
+	defer mutex.Unlock()
+	if v.hasCertificate(header) {
+		return nil
+	}
+	if err := header.VerifyLink(header.NetworkID, committee, &header.Certificate); err != nil {
+		return MarkUnverifiable(err)
+	}
+	v.certificates.Add(header.HeaderHash, header.Certificate)
+	return nil
+}
+
+func (v *Verifier) hasCertificate(header *chain.CertifiedHeader) bool {
+	certificate, isCached := v.certificates.Get(header.HeaderHash)
+	return isCached && reflect.DeepEqual(certificate, header.Certificate)
 }

@@ -13,8 +13,8 @@ import (
 
 const (
 	readBufferBytes = 16 << 10
-	// maxPageBytes of unverified rounds end a page.
-	maxPageBytes   = 32 << 20
+	// MaxPageBytes of unverified rounds end a page.
+	MaxPageBytes   = 32 << 20
 	maxWindowBytes = 4 + len(chain.Hash{})*(schema.WindowLeafCount+chain.MaxFrontierLength)
 )
 
@@ -74,7 +74,7 @@ func (r *FrameReader) readWindow() (*chain.HistoryWindow, error) {
 
 // readRounds returns 1 to limit rounds, or those before an error.
 func (r *FrameReader) readRounds(limit int) (rounds []*chain.Round, _ error) {
-	for byteCount := 0; byteCount < maxPageBytes; byteCount += r.payload.Len() {
+	for byteCount := 0; byteCount < MaxPageBytes; byteCount += r.payload.Len() {
 		round, err := r.ReadRound()
 		switch {
 		case errors.Is(err, io.EOF) && len(rounds) == 0:
@@ -89,15 +89,6 @@ func (r *FrameReader) readRounds(limit int) (rounds []*chain.Round, _ error) {
 		rounds = append(rounds, round)
 	}
 	return rounds, nil
-}
-
-// ReachesPageBytes reports whether GetRounds stops after rounds because of their size.
-func ReachesPageBytes(rounds []*chain.Round) bool {
-	byteCount := 0
-	for _, round := range rounds {
-		byteCount += len(round.Encode())
-	}
-	return byteCount >= maxPageBytes
 }
 
 // classifyReadError tells a malformed body from a failed read, and passes nil through.

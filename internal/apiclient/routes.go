@@ -33,7 +33,7 @@ func (c *Client) GetCommittee(ctx context.Context, hash chain.Hash) (*chain.Comm
 	}
 	committee, err := chain.NewCommittee(*document)
 	if err == nil && committee.Hash() != hash {
-		return nil, trust.NewUnverifiableError("committee document has hash %s, expected %s", committee.Hash(), hash)
+		err = fmt.Errorf("committee document has hash %s, expected %s", committee.Hash(), hash)
 	}
 	return committee, trust.MarkUnverifiable(err)
 }
@@ -85,7 +85,6 @@ func (c *Client) GetRoundWithTranscript(
 
 // GetFirstHeader returns the header of the first published round from round on.
 func (c *Client) GetFirstHeader(ctx context.Context, round uint64) (*chain.CertifiedHeader, error) {
-	// A node serves a single round before any range.
 	rounds, err := c.GetRounds(ctx, fmt.Sprintf("/v1/rounds/%d?format=binary", round), 1)
 	if code := GetErrorCode(err); code == schema.CodeSkipped || code == schema.CodeUnknown {
 		rounds, err = c.GetRange(ctx, round, 1)

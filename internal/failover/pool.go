@@ -54,7 +54,7 @@ type Pool struct {
 type failureState struct {
 	delay             time.Duration
 	failedAt, retryAt time.Time
-	isProbing         bool
+	probes            RecurringTask
 }
 
 // NewPool returns a pool whose endpoints all count as healthy.
@@ -100,20 +100,15 @@ func (p *Pool) HasBetterEndpoint(e *apiclient.Client) bool {
 
 // startProbe requires the mutex.
 func (p *Pool) startProbe(e *apiclient.Client, state *failureState) {
-	if state.isProbing || time.Now().Before(state.retryAt) {
+	if time.Now().Before(state.retryAt) {
 		return
 	}
-	state.isProbing = true
-	p.Tasks.Start(func(ctx context.Context) {
-		isHealthy := p.Probe(ctx, e)
-		if isHealthy {
+	state.probes.StartIfDue(p.Tasks, time.Now(), 0, func(ctx context.Context) {
+		if p.Probe(ctx, e) {
 			p.RecordSuccess(e)
-			return
+		} else {
+			p.recordFailure(e, MaxRetryDelay)
 		}
-		p.recordFailure(e, MaxRetryDelay)
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		state.isProbing = false
 	})
 }
 
