@@ -28,11 +28,12 @@ func (b *Builder) ExtendWithoutTranscripts(count int) []*chain.Round {
 			result.Estimate, header.HistoryRoot, header.PreviousTimestampMs = result.Price, round.Frontier.Root(), parent.Header.TimestampMs
 		}
 		header.ResultsRoot = chain.NewResultTree(round.Header.FormatVersion, committee, round.Results).Root()
+		// Extend reads the certificate, so it precedes the signer.
+		rounds, b.Tip, parent = append(rounds, round), b.Tip.Extend(round, committee), round
 		signers.Go(func() error {
 			round.Certificate = b.Certify(header, chain.Finalize, 2*len(committee.Members)/3+1)
 			return nil
 		})
-		rounds, b.Tip, parent = append(rounds, round), b.Tip.Extend(round, committee), round
 	}
 	_ = signers.Wait() // No task returns an error.
 	return rounds
