@@ -15,6 +15,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
@@ -120,5 +121,28 @@ func TestPendingHandoverRetiresACommitteeOfFormat1(t *testing.T) {
 		header, checkpoint := pending.Header, oracle.Checkpoint()
 		header.Height, header.PreviousRound, header.Round = 2*round, round-1, round
 		require.Equal(t, round < header.ActivationRound, checkpoint.CheckHeader(&header) == nil, "round %d", round)
+	}
+}
+
+// The command of release 9cdf2d5 has written these files on a devnet with one handover.
+func TestFilesOfTheLastReleaseOpen(t *testing.T) {
+	t.Parallel()
+	const directory = "testdata/9cdf2d5/"
+	genesis, err := client.LoadGenesis(directory + "genesis.json")
+	require.NoError(t, err)
+	now := time.UnixMilli(genesis.SampleTimeMs(1032))
+	checkpoint, err := client.LoadCheckpoint(directory+"checkpoint.json", genesis, time.Minute, now)
+	require.NoError(t, err)
+	require.Equal(t, []any{uint64(1031), 2}, []any{checkpoint.Header.Round, len(checkpoint.Terms)})
+
+	var bundle client.Bundle
+	require.NoError(t, jsonfile.Read(directory+"bundle.json", &bundle))
+	for _, checkpointFile := range []string{"", directory + "checkpoint.json"} {
+		options := client.Options{Genesis: genesis, CheckpointFile: checkpointFile, Now: func() time.Time { return now }}
+		audit, err := client.AuditBundle(options, &bundle)
+		require.NoError(t, err)
+		price, err := audit.GetHistoricalPrice("BTC-USD")
+		require.NoError(t, err)
+		require.Equal(t, "106765", price.Value.String())
 	}
 }

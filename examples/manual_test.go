@@ -121,7 +121,7 @@ func (m *manual) runEngine(source string) {
 	require.NoError(m.t, err)
 
 	m.runService(m.directory, "go run .", func(waitForText func(string)) {
-		waitForText("not liquidating: BTC-USD is no_price")
+		waitForText("not liquidating: BTC-USD has no recent upper bound")
 		m.network.AddRound(chaintest.Options{Price: func(int, int) chain.Price { return price }})
 		m.node.Sync(m.t)
 		waitForText("liquidate at 79000 in round 4711")

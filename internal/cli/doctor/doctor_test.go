@@ -187,7 +187,9 @@ func TestUpstreamThatLacksTheNextRoundFails(t *testing.T) {
 	routes.HandleFunc("/v1/status", func(writer http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(writer).Encode(schema.Status{NetworkID: genesis.NetworkID()})
 	})
-	routes.HandleFunc("/v1/rounds/5", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusGone) })
+	routes.HandleFunc("/v1/rounds/5", func(writer http.ResponseWriter, _ *http.Request) {
+		http.Error(writer, `{"error":{"code":"pruned"}}`, http.StatusGone)
+	})
 	upstream := httptest.NewServer(routes)
 	defer upstream.Close()
 
