@@ -28,7 +28,7 @@ The fork search runs before a truncation, so that a later restart hides no real 
 | A validator served an older round as fresh | [HI2](bug-HI2-older-round-served-as-fresh.md), through an uncertified base |
 | A validator stayed on a dropped branch | [HI8](bug-HI8-validator-lacks-the-base.md), still open |
 
-Random simulations last under 20 rounds, so none reached a jump of 128. The request now names its lowest target, and half of the seeds use 2. Of 5,881 such seeds, none with a jump
+Random simulations last a few rounds, so none reached a jump of 128. The request now names its lowest target, and half of the seeds use 2. Of 5,881 such seeds, none with a jump
 (1,031 in all) broke an invariant. The simulator's backfill is a model that copies linked rounds; the real one runs in the tests of `node` and `gateway`.
 
 ## Speed

@@ -226,7 +226,8 @@ func TestCollectsOnlyValidEvidence(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(0)
 	newEvidence := func(member, signer int) *chain.Evidence {
-		evidence := &chain.Evidence{FormatVersion: chain.FormatVersion, CommitteeHash: network.Tip.Committee.Hash(), Height: 1, Member: member}
+		evidence := &chain.Evidence{FormatVersion: chain.FormatVersion, CommitteeHash: network.Tip.Committee.Hash(),
+			Height: 1, Member: member}
 		for round := range uint64(2) {
 			evidence.Commits = append(evidence.Commits,
 				*network.Tip.SignCommit(chaintest.NewKey(signer), 1+round, &chain.Reveal{Member: member}))

@@ -42,8 +42,9 @@ func (g *gateway) recoverFromUpstreams(ctx context.Context) {
 		})
 		if latestRound >= scheduledRound && len(reports) > 0 {
 			// One upstream's claim about the clocks must not delay what another allows.
-			offsetMs := slices.MaxFunc(reports, func(a, b *statusReport) int { return cmp.Compare(a.ownOffsetMs, b.ownOffsetMs) }).ownOffsetMs
-			g.lowerFirstFreshRound(g.computeFirstFreshRound(offsetMs))
+			for _, report := range reports {
+				g.lowerFirstFreshRound(g.computeFirstFreshRound(report.ownOffsetMs))
+			}
 			g.canServeLatest.Store(true)
 		}
 		if g.hasRecovered() {
@@ -157,7 +158,8 @@ func (g *gateway) getStatus() api.Status {
 	}
 	reason := "no upstream has delivered a current round since this gateway started"
 	if round := g.firstFreshRound.Load(); round != nil {
-		reason = fmt.Sprintf("this gateway has just started, and marks prices as stale until round %d shows that its upstreams are current", *round)
+		reason = fmt.Sprintf("this gateway has just started, and marks prices as stale until round %d shows that its upstreams are current",
+			*round)
 	}
 	status.State, status.RefusesLatest, status.WaitReason = api.StateSyncing, !g.canServeLatest.Load(), cmp.Or(status.WaitReason, reason)
 	return status

@@ -17,10 +17,12 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
-// copyPrefix returns another chain of the same network, which shares its first roundCount rounds.
-func copyPrefix(network *apitest.Network, roundCount int) *apitest.Network {
+const baseRound = 6
+
+// copyPrefix returns another chain of the same network, which shares its rounds up to baseRound.
+func copyPrefix(network *apitest.Network) *apitest.Network {
 	prefix := newBranch(network)
-	prefix.AddRounds(roundCount - 1)
+	prefix.AddRounds(baseRound - 1)
 	return prefix
 }
 
@@ -45,13 +47,13 @@ func switchNetwork(previous, network *apitest.Network, gateways ...*testGateway)
 
 func TestGatewaysFollowATruncationAndKeepTheOrphans(t *testing.T) {
 	t.Parallel()
-	const baseRound, lastDroppedRound, restartRound = 6, 40, 50
+	const lastDroppedRound, restartRound = 40, 50
 	// The restarted chain is shorter than the dropped one, or so much longer that its rounds need the transcript backfill.
 	for _, laterCount := range []int{0, 80} {
 		t.Run(fmt.Sprint("laterCount=", laterCount), func(t *testing.T) {
 			t.Parallel()
 			dropped := newNetwork(lastDroppedRound)
-			restarted := copyPrefix(dropped, baseRound).AddRestart(restartRound, true)
+			restarted := copyPrefix(dropped).AddRestart(restartRound, true)
 			restarted.AddRounds(laterCount)
 			upstreamURL, replace := startReplaceableUpstream(t, dropped.StartNode(t, apitest.NodeOptions{}))
 			// The second upstream never learns of the restart.
@@ -69,7 +71,8 @@ func TestGatewaysFollowATruncationAndKeepTheOrphans(t *testing.T) {
 					orphan := dropped.Rounds[number]
 					gateway.waitForResponse(fmt.Sprint("/v1/rounds/", number), http.StatusGone, `"code":"unknown"`)
 					gateway.waitForResponse("/v1/orphans/"+orphan.Header.Hash().String(), http.StatusOK, string(schema.AppendFrame(
-						schema.AppendFrame(nil, schema.FrameRound, orphan.Encode()), schema.FrameTranscript, dropped.Transcripts[number].Encode())))
+						schema.AppendFrame(nil, schema.FrameRound, orphan.Encode()),
+						schema.FrameTranscript, dropped.Transcripts[number].Encode())))
 				}
 				gateway.waitForResponse("/v1/forks", http.StatusOK, `"forks":[]`)
 			}
@@ -91,7 +94,7 @@ func TestGatewayFollowsARestartThatHasDroppedItsCheckpoint(t *testing.T) {
 				gateway.start().waitForTip()
 				gateway.stop()
 			}
-			restarted := copyPrefix(dropped, 6).AddRestart(30, true)
+			restarted := copyPrefix(dropped).AddRestart(30, true)
 			switchNetwork(dropped, restarted, gateway)
 			replace(restarted.StartNode(t, apitest.NodeOptions{}))
 			// The second start compares the stored chain with the checkpoint.
@@ -106,7 +109,7 @@ func TestGatewayFollowsARestartThatHasDroppedItsCheckpoint(t *testing.T) {
 func TestGatewayServesABaseOnlyWithItsOwnCertificate(t *testing.T) {
 	t.Parallel()
 	certified := newNetwork(6)
-	restarted := copyPrefix(certified, 6).AddRestart(30, false)
+	restarted := copyPrefix(certified).AddRestart(30, false)
 	upstream := restarted.StartNode(t, apitest.NodeOptions{})
 	gateway := newGateway(t, restarted, upstream.URL).start()
 	gateway.waitForTip()
@@ -124,7 +127,7 @@ func TestForkBeforeARestartRaisesTheAlarmAtAGateway(t *testing.T) {
 	upstreamURL, replace := startReplaceableUpstream(t, network.StartNode(t, apitest.NodeOptions{}))
 	gateway := newGateway(t, network, upstreamURL).start()
 	gateway.waitForTip()
-	forked := copyPrefix(network, 6)
+	forked := copyPrefix(network)
 	forked.AddRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
 	replace(forked.AddRestart(30, true).StartNode(t, apitest.NodeOptions{}))
 	gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)

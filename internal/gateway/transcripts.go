@@ -93,7 +93,9 @@ func (g *gateway) waitForCatchUp(ctx context.Context) {
 // waitForRoundBackfill returns once the gaps that jumps have left are filled, or stop shrinking.
 func (g *gateway) waitForRoundBackfill(ctx context.Context) {
 	for previous := []store.Gap(nil); ; {
-		gaps := slices.DeleteFunc(g.store.ListGaps(), func(gap store.Gap) bool { return gap.IsDamaged || gap.LastHeight < g.store.FirstHeight() })
+		gaps := slices.DeleteFunc(g.store.ListGaps(), func(gap store.Gap) bool {
+			return gap.IsDamaged || gap.LastHeight < g.store.FirstHeight()
+		})
 		if len(gaps) == 0 || slices.Equal(gaps, previous) || !ctxtime.Sleep(ctx, backfillCheckInterval) {
 			return
 		}
@@ -136,7 +138,8 @@ func (g *gateway) probeTranscripts(ctx context.Context, missing []*chain.Header)
 func (g *gateway) findMissingTranscripts(lowHeight, highHeight uint64) (headers []*chain.Header) {
 	for height := max(lowHeight, g.getFirstTranscriptHeight()); height <= highHeight; height += 2 {
 		round, err := g.store.RoundAtHeight(height)
-		if err == nil && round.IsCertified() && round.Header.Round >= g.store.FirstRetainedRound() && !g.store.HasTranscript(round.Header.Round) {
+		if err == nil && round.IsCertified() && round.Header.Round >= g.store.FirstRetainedRound() &&
+			!g.store.HasTranscript(round.Header.Round) {
 			headers = append(headers, new(round.Header))
 		}
 	}
@@ -170,7 +173,8 @@ func (g *gateway) dropStoredTranscripts(headers []*chain.Header) []*chain.Header
 	return slices.DeleteFunc(slices.Clone(headers), func(header *chain.Header) bool { return g.store.HasTranscript(header.Round) })
 }
 
-// fetchBatch stores the transcripts that u has for batch, with one request for each run of consecutive rounds. It fails unless all are stored.
+// fetchBatch stores the transcripts that u has for batch, with one request for each run of consecutive rounds.
+// It fails unless all are stored.
 func (g *gateway) fetchBatch(ctx context.Context, u *upstream, batch []*chain.Header) error {
 	for missing := g.dropStoredTranscripts(batch); len(missing) > 0; {
 		count := 1

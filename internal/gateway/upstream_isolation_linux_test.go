@@ -57,7 +57,8 @@ func TestRepairAndEvidenceFromAnUpstreamThatStartedAtACheckpoint(t *testing.T) {
 	network.AddRounds(2)
 	checkpointRound := network.Tip.Header.Round
 	checkpointFile := writeCheckpoint(t, network, network.StartNode(t, apitest.NodeOptions{}))
-	evidence := &chain.Evidence{FormatVersion: chain.FormatVersion, CommitteeHash: network.Tip.Committee.Hash(), Height: network.Tip.SealHeight()}
+	evidence := &chain.Evidence{FormatVersion: chain.FormatVersion, CommitteeHash: network.Tip.Committee.Hash(),
+		Height: network.Tip.SealHeight()}
 	for salt := range byte(2) {
 		commit := network.Tip.SignCommit(chaintest.NewKey(1), checkpointRound+1, &chain.Reveal{Salt: chain.Salt{salt}})
 		evidence.Commits = append(evidence.Commits, *commit)

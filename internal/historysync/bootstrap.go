@@ -51,7 +51,8 @@ func (s *Syncer) fetchFirstRound(ctx context.Context, source Source) (*chain.Rou
 		first, err = fetchRound(ctx, source, getNextPosition(&trusted.Header))
 	}
 	if err == nil && first.Header.Hash() != trusted.HeaderHash && first.Header.CheckParent(&trusted.Header) != nil {
-		err = trust.NewUnverifiableError("round %d with hash %s is neither that round nor its successor", first.Header.Round, first.Header.Hash())
+		err = trust.NewUnverifiableError("round %d with hash %s is neither that round nor its successor",
+			first.Header.Round, first.Header.Hash())
 	}
 	if errors.Is(err, trust.ErrUnverifiable) || errors.Is(err, trust.ErrNotPublished) {
 		if restart, restartErr := s.fetchRestartRound(ctx, source, trusted); restartErr == nil && restart != nil {

@@ -158,7 +158,9 @@ func (s *Syncer) importForks(ctx context.Context, source HTTPSource) (alarm erro
 // recordForkPair compares two unverified headers with the stored chain, and with each other, because the store may lack the
 // rounds at their heights. It returns the store's *ForkError, or nil.
 func (s *Syncer) recordForkPair(first, second chain.CertifiedHeader) error {
-	rounds := []*chain.Round{{Header: first.Header, Certificate: first.Certificate}, {Header: second.Header, Certificate: second.Certificate}}
+	rounds := []*chain.Round{
+		{Header: first.Header, Certificate: first.Certificate}, {Header: second.Header, Certificate: second.Certificate},
+	}
 	for _, round := range rounds {
 		if err := s.store.RecordFork(round); errors.Is(err, store.ErrFork) {
 			return err

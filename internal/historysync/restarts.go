@@ -198,7 +198,8 @@ func (a *ancestorSearch) testHeight(ctx context.Context, height uint64) error {
 func (s *Syncer) FetchBaseCertificates(ctx context.Context, source Source) {
 	for _, base := range s.listUncertifiedBases() {
 		round, err := fetchRound(ctx, source, getPosition(base))
-		if err == nil && round.IsCertified() && round.Header.Hash() == base.Hash() && s.store.PutCertificate(base, &round.Certificate) == nil {
+		if err == nil && round.IsCertified() && round.Header.Hash() == base.Hash() &&
+			s.store.PutCertificate(base, &round.Certificate) == nil {
 			s.options.Logger.Info("found the certificate of a restart's base", "round", base.Round, "source", source.Name())
 			s.options.OnHistoryChange()
 		}
@@ -222,7 +223,8 @@ func (s *Syncer) searchBaseCertificates(ctx context.Context) error {
 // without a new incarnation after it, so the newest one is read too.
 func (s *Syncer) listUncertifiedBases() (bases []*chain.Header) {
 	if committee, err := s.store.Committee(s.store.LatestHeader().CommitteeHash); err == nil && !committee.PreviousHash.IsZero() {
-		if handovers, _ := s.store.ListHandovers(committee.PreviousHash, 1); len(handovers) > 0 && handovers[0].Certificate.Kind == chain.Restart {
+		handovers, _ := s.store.ListHandovers(committee.PreviousHash, 1)
+		if len(handovers) > 0 && handovers[0].Certificate.Kind == chain.Restart {
 			bases = append(bases, &handovers[0].Header)
 		}
 	}

@@ -72,7 +72,7 @@ func TestUncertifiedHandoverIsFollowedAndGetsItsCertificate(t *testing.T) {
 		handover := network.HandOver(1, chaintest.NewPairs(3))
 		d := newDestination(t, network, node)
 		holder, base, tip := startNode(t, network, 0), *handover, network.Tip
-		base.Certificate = network.Builder.Restart(30)
+		base.Certificate = network.Restart(30)
 		network.Rounds[base.Header.Round], network.Tip = &base, tip
 		network.AddRound(chaintest.Options{Round: 30})
 		_, err := d.followNode(t, startNode(t, network, 0))

@@ -114,7 +114,8 @@ func (r *Root) CheckRounds(rounds ...*chain.Round) error {
 	for _, round := range rounds {
 		// The base of a later restart can be of another branch than the checkpoint.
 		header := &round.Header
-		if !round.IsCertified() && round.Certificate.Incarnation > r.Checkpoint.Header.Round && !r.Checkpoint.IsRetired(header.CommitteeHash) {
+		if !round.IsCertified() && round.Certificate.Incarnation > r.Checkpoint.Header.Round &&
+			!r.Checkpoint.IsRetired(header.CommitteeHash) {
 			continue
 		}
 		if err := r.checkHeader(header); err != nil {

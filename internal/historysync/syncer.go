@@ -40,7 +40,7 @@ type Syncer struct {
 	store   *store.Store
 	root    *Root
 	// tipMutex makes a truncation and the write that follows it one step, so that no source can append the dropped branch again.
-	tipMutex   sync.Mutex
+	tipMutex  sync.Mutex
 	workFound wakeup.Signal
 
 	roundRanking, leafRanking, handoverRanking, committeeRanking Ranking[Source]

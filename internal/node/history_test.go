@@ -24,7 +24,7 @@ import (
 const longChainLength = 3000
 
 // buildLongChain returns rounds that end shortly before the present, with a change of pairs after each third.
-func buildLongChain(newBuilder func(memberCount, pairCount int, genesisTimeMs int64) *chaintest.Builder) (*chaintest.Builder, []*chain.Round) {
+func buildLongChain(newBuilder func(int, int, int64) *chaintest.Builder) (*chaintest.Builder, []*chain.Round) {
 	builder := newBuilder(4, 3, time.Now().UnixMilli()-(longChainLength+100)*1000)
 	var rounds []*chain.Round
 	for pairCount := 4; pairCount <= 6; pairCount++ {
@@ -149,7 +149,7 @@ func TestNeededMemberThatIsFarBehindVotesAndBackfills(t *testing.T) {
 
 	lagging, stoppedRound := members[2], builder.Tip.Genesis.RoundAt(time.Now().UnixMilli())+1
 	runMembers(t, members, lagging)
-	waitForJSON(lagging, "/v1/rounds/latest", func(round *schema.Round) bool { return round.Header.Round > stoppedRound })
+	waitForJSON(lagging, "/v1/rounds/latest", func(round *schema.Round) bool { return round.Round > stoppedRound })
 	lagging.waitForResponse(lagging.home.Config.API.Listen, "/v1/rounds/100", http.StatusServiceUnavailable, `"syncing"`)
 	runMembers(t, members, complete)
 	lagging.requireRounds(rounds)

@@ -124,7 +124,8 @@ func (r *restorer) fetchNewRounds(ctx context.Context, source historysync.HTTPSo
 		return err
 	}
 	// If the comparison has failed, later rounds that extend the stored chain still prove that the chains agree.
-	if catchUpErr := r.syncer.CatchUp(ctx, source, status.LatestRound); catchUpErr != nil && !errors.Is(catchUpErr, historysync.ErrDroppedBranch) {
+	catchUpErr := r.syncer.CatchUp(ctx, source, status.LatestRound)
+	if catchUpErr != nil && !errors.Is(catchUpErr, historysync.ErrDroppedBranch) {
 		return errors.Join(err, catchUpErr)
 	}
 	return nil

@@ -41,7 +41,8 @@ func NewJumpRange(tipHeight, checkpointHeight, minRoundCount uint64) JumpRange {
 // Contains reports whether round is in the range, and has a history root and its own certificate.
 func (r JumpRange) Contains(round *chain.Round) bool {
 	header := &round.Header
-	return header.Height >= max(r.MinHeight, 1) && header.Height <= r.MaxHeight && header.FormatVersion != chain.Format1 && round.IsCertified()
+	return header.Height >= max(r.MinHeight, 1) && header.Height <= r.MaxHeight &&
+		header.FormatVersion != chain.Format1 && round.IsCertified()
 }
 
 // VerifyHandovers checks that handovers end consecutive terms, starting with the term that follows the trusted header last.
@@ -130,7 +131,8 @@ func verifyInNextTerm(
 	getCommittee func(chain.Hash) (*chain.Committee, error),
 ) (*chain.Committee, error) {
 	if header.Height <= last.Height || header.Incarnation < last.Incarnation || chain.CheckSameChain(last, header) != nil {
-		return nil, fmt.Errorf("round %d at height %d cannot follow round %d at height %d", header.Round, header.Height, last.Round, last.Height)
+		return nil, fmt.Errorf("round %d at height %d cannot follow round %d at height %d",
+			header.Round, header.Height, last.Round, last.Height)
 	}
 	committee, err := getCommittee(last.NextCommitteeHash)
 	if err != nil {

@@ -89,7 +89,7 @@ func TestJumpPassesHandoversWithTheirCommittees(t *testing.T) {
 	require.Equal(t, f.target.Encode(), result.Rounds[0].Round.Encode())
 	require.Same(t, result.Rounds[0].Round, result.Jump.Round)
 	require.Len(t, result.Jump.Handovers, 2)
-	actual := append(result.JumpCommittees, result.Rounds[0].Next, result.Rounds[0].Pending)
+	actual := append(slices.Clone(result.JumpCommittees), result.Rounds[0].Next, result.Rounds[0].Pending)
 	require.Len(t, actual, 4)
 	for index, expected := range []*chain.Committee{f.committees[0], f.committees[1], f.committees[1], f.committees[2]} {
 		require.Equal(t, expected.Hash(), actual[index].Hash())
@@ -124,23 +124,41 @@ func TestFalseJumpIsRefused(t *testing.T) {
 		forge         func(*jumpFixture)
 		expectedError string
 	}{
-		"unrequested":             {func(f *jumpFixture) { f.known.JumpRange = JumpRange{} }, "is no target"},
-		"partial hash":            {func(f *jumpFixture) { f.proof = append(f.proof, 0) }, "proof of a jump has"},
-		"overlong proof":          {func(f *jumpFixture) { f.proof = make([]byte, hashSize*(chain.MaxFrontierLength+2)) }, "proof of a jump has"},
-		"longest proof":           {func(f *jumpFixture) { f.proof = make([]byte, hashSize*(chain.MaxFrontierLength+1)) }, "history_root"},
-		"other results":           {func(f *jumpFixture) { f.target.Results[0].Estimate++ }, "results_root"},
-		"target's certificate":    {func(f *jumpFixture) { f.target.Certificate.Signature = f.rounds[0].Certificate.Signature }, "signature"},
-		"handover's certificate":  {func(f *jumpFixture) { f.handovers[0].Certificate = f.rounds[0].Certificate }, "signature"},
-		"omitted first handover":  {func(f *jumpFixture) { f.handovers = f.handovers[1:] }, "committee"},
-		"omitted last handover":   {func(f *jumpFixture) { f.handovers = f.handovers[:1] }, "committee"},
-		"omitted committee":       {func(f *jumpFixture) { f.committees = f.committees[1:] }, "lacks committee"},
-		"ordinary round":          {func(f *jumpFixture) { f.handovers = slices.Insert(f.handovers, 0, f.rounds[2]) }, "is no handover"},
-		"repeated handover":       {func(f *jumpFixture) { f.handovers = slices.Insert(f.handovers, 0, f.handovers[0]) }, "cannot follow"},
-		"handover after target":   {func(f *jumpFixture) { f.target = f.rounds[3] }, "cannot follow"},
-		"too many headers":        {func(f *jumpFixture) { f.handovers = slices.Repeat(f.handovers[:1], MaxRoundCount+1) }, "headers"},
-		"most headers":            {func(f *jumpFixture) { f.handovers = slices.Repeat(f.handovers[:1], MaxRoundCount) }, "cannot follow"},
-		"dropped incarnation":     {func(f *jumpFixture) { f.recertify(f.handovers[0], func(h *chain.Header) { h.Incarnation = 0 }) }, "cannot follow"},
-		"contradiction of rounds": {func(f *jumpFixture) { f.recertify(f.handovers[0], func(h *chain.Header) { h.PreviousRound = 2 }) }, "cannot follow"},
+		"unrequested":  {func(f *jumpFixture) { f.known.JumpRange = JumpRange{} }, "is no target"},
+		"partial hash": {func(f *jumpFixture) { f.proof = append(f.proof, 0) }, "proof of a jump has"},
+		"overlong proof": {func(f *jumpFixture) {
+			f.proof = make([]byte, hashSize*(chain.MaxFrontierLength+2))
+		}, "proof of a jump has"},
+		"longest proof": {func(f *jumpFixture) {
+			f.proof = make([]byte, hashSize*(chain.MaxFrontierLength+1))
+		}, "history_root"},
+		"other results": {func(f *jumpFixture) { f.target.Results[0].Estimate++ }, "results_root"},
+		"target's certificate": {func(f *jumpFixture) {
+			f.target.Certificate.Signature = f.rounds[0].Certificate.Signature
+		}, "signature"},
+		"handover's certificate": {func(f *jumpFixture) { f.handovers[0].Certificate = f.rounds[0].Certificate }, "signature"},
+		"omitted first handover": {func(f *jumpFixture) { f.handovers = f.handovers[1:] }, "committee"},
+		"omitted last handover":  {func(f *jumpFixture) { f.handovers = f.handovers[:1] }, "committee"},
+		"omitted committee":      {func(f *jumpFixture) { f.committees = f.committees[1:] }, "lacks committee"},
+		"ordinary round": {func(f *jumpFixture) {
+			f.handovers = slices.Insert(f.handovers, 0, f.rounds[2])
+		}, "is no handover"},
+		"repeated handover": {func(f *jumpFixture) {
+			f.handovers = slices.Insert(f.handovers, 0, f.handovers[0])
+		}, "cannot follow"},
+		"handover after target": {func(f *jumpFixture) { f.target = f.rounds[3] }, "cannot follow"},
+		"too many headers": {func(f *jumpFixture) {
+			f.handovers = slices.Repeat(f.handovers[:1], MaxRoundCount+1)
+		}, "headers"},
+		"most headers": {func(f *jumpFixture) {
+			f.handovers = slices.Repeat(f.handovers[:1], MaxRoundCount)
+		}, "cannot follow"},
+		"dropped incarnation": {func(f *jumpFixture) {
+			f.recertify(f.handovers[0], func(h *chain.Header) { h.Incarnation = 0 })
+		}, "cannot follow"},
+		"contradiction of rounds": {func(f *jumpFixture) {
+			f.recertify(f.handovers[0], func(h *chain.Header) { h.PreviousRound = 2 })
+		}, "cannot follow"},
 		"other branch": {func(f *jumpFixture) {
 			tip := *f.known.Tip.Header
 			tip.TimestampMs++
@@ -190,4 +208,12 @@ func TestJumpRangeEndsAtTheCheckpointAndExcludesGenesisAndFormat1(t *testing.T) 
 	}
 	require.False(t, JumpRange{10, 12}.Contains(newRound(chain.Format1, 10)))
 	require.False(t, JumpRange{}.Contains(newRound(chain.FormatVersion, 0)))
+}
+
+func TestRepairAcceptsNoJump(t *testing.T) {
+	f := newJumpFixture(t)
+	response := f.buildResponse()
+	response.IsRepair = true
+	_, err := DecodeResponse(response, f.known.Tip.Header.Height+2)
+	require.ErrorContains(t, err, "starts at height")
 }

@@ -154,3 +154,11 @@ func TestRoundThatARestartHasDroppedBeforeAHandoverIsNoFork(t *testing.T) {
 		require.Equal(t, isHandover, result.Fork != nil)
 	}
 }
+
+func TestResponseWithOnlyStoredRoundsIsValidAndEmpty(t *testing.T) {
+	builder := chaintest.NewBuilder(4, 1, 1000)
+	rounds := builder.ExtendWithoutTranscripts(2)
+	result, err := newChain(builder).VerifyResponse(encodeRounds(rounds...), 2)
+	require.NoError(t, err)
+	require.Zero(t, result)
+}
