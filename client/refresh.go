@@ -4,24 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/failover"
 )
 
 // rootRefreshInterval spaces the attempts of history reads to advance a stale checkpoint.
 const rootRefreshInterval = time.Minute
-
-// refreshState describes the last read of the latest round on behalf of history.
-type refreshState struct {
-	mutex     sync.Mutex
-	startedAt time.Time
-	// done is nil unless that read is running.
-	done <-chan struct{}
-}
 
 // checkHistoryAccess returns why the checkpoint can prove no past round, or nil.
 func (c *Client) checkHistoryAccess(ctx context.Context) error {
@@ -36,16 +26,10 @@ func readHistory[T any](
 	if err := c.checkHistoryAccess(ctx); err != nil {
 		return zero, err
 	}
-	return fetchHistory(ctx, c, kind, lastRound, attempt)
-}
-
-// fetchHistory is readHistory for a caller that has passed checkHistoryAccess.
-func fetchHistory[T any](
-	ctx context.Context, c *Client, kind failover.ReadKind, lastRound uint64, attempt failover.AttemptFunc[T],
-) (zero T, _ error) {
 	c.prepareRoot(ctx, lastRound)
+	root := c.trust.GetCheckpoint()
 	value, err := tryEndpoints(ctx, c, kind, attempt)
-	if c.advanceRootAfter(ctx, err) {
+	if c.advanceRootAfter(ctx, root, err) {
 		value, err = tryEndpoints(ctx, c, kind, attempt)
 	}
 	if err := cmp.Or(c.checkTruncation(), err); err != nil {
@@ -54,10 +38,9 @@ func fetchHistory[T any](
 	return value, nil
 }
 
-// advanceRootAfter reads the latest round if err shows that the checkpoint could not prove an answer. That finds a handover,
+// advanceRootAfter reads the latest round if err shows that root could not prove an answer. That finds a handover,
 // a truncation or a fork behind the failure. It reports whether the checkpoint has advanced.
-func (c *Client) advanceRootAfter(ctx context.Context, err error) (hasAdvanced bool) {
-	root := c.trust.GetCheckpoint()
+func (c *Client) advanceRootAfter(ctx context.Context, root *Checkpoint, err error) (hasAdvanced bool) {
 	needsLaterCommittee := errors.Is(err, trust.ErrRetired) && c.trust.IsStale(root)
 	if !needsLaterCommittee && !errors.Is(err, errNoProof) {
 		return false
@@ -70,11 +53,8 @@ func (c *Client) advanceRootAfter(ctx context.Context, err error) (hasAdvanced b
 func (c *Client) prepareRoot(ctx context.Context, lastRound uint64) {
 	c.refreshAgingRoot()
 	root := c.trust.GetCheckpoint()
-	if !c.trust.IsStale(root) || lastRound <= root.Header.Round && root.Header.FormatVersion != chain.Format1 {
-		return
-	}
-	if done := c.startRootRefresh(); done != nil {
-		failover.WaitForTask(ctx, done, c.options.RequestTimeout)
+	if c.trust.IsStale(root) && (lastRound > root.Header.Round || !hasHistoryProofs(root)) {
+		failover.WaitForTask(ctx, c.startRootRefresh(), c.options.RequestTimeout)
 	}
 }
 
@@ -87,19 +67,10 @@ func (c *Client) refreshAgingRoot() {
 }
 
 // startRootRefresh reads the latest round in the background, so that callers with short deadlines complete it too.
-// It returns the channel of the running read, or nil if a recent one has ended.
+// done is closed at the end of that read, or of a recent one.
 func (c *Client) startRootRefresh() (done <-chan struct{}) {
-	state := &c.refresh
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	if state.done == nil && c.now().Sub(state.startedAt) >= min(rootRefreshInterval, c.options.MaxCheckpointAge/4) {
-		state.startedAt = c.now()
-		state.done = c.tasks.Start(func(ctx context.Context) {
-			_, _ = c.readLatestRound(ctx) // The read of history may succeed where this one fails.
-			state.mutex.Lock()
-			defer state.mutex.Unlock()
-			state.done = nil
-		})
-	}
-	return state.done
+	interval := min(rootRefreshInterval, c.options.MaxCheckpointAge/4)
+	// The read of history may succeed where this one fails.
+	done, _ = c.rootRefreshes.StartIfDue(c.tasks, c.now(), interval, func(ctx context.Context) { _, _ = c.readLatestRound(ctx) })
+	return done
 }

@@ -23,10 +23,10 @@ type source struct {
 
 // proofFetches are shared, because all subscriptions of a client need the same proofs at the same instant, as at a handover.
 type proofFetches struct {
-	committees failover.SharedFetches[proofKey, *chain.Committee]
-	handovers  failover.SharedFetches[proofKey, []chain.CertifiedHeader]
-	paths      failover.SharedFetches[proofKey, *chain.HistoryProof]
-	forks      failover.SharedFetches[*apiclient.Client, struct{}]
+	committees      failover.SharedFetches[proofKey, *chain.Committee]
+	handovers       failover.SharedFetches[proofKey, []chain.CertifiedHeader]
+	paths           failover.SharedFetches[proofKey, *chain.HistoryProof]
+	rechecks, forks failover.SharedFetches[*apiclient.Client, struct{}]
 }
 
 type proofKey struct {
@@ -51,6 +51,12 @@ func (s source) GetHandovers(ctx context.Context, hash chain.Hash) ([]chain.Cert
 func (s source) FindHistoryProof(ctx context.Context, later *chain.Header, index uint64) (*chain.HistoryProof, error) {
 	c := s.client
 	fetchProof := func(ctx context.Context, e *apiclient.Client) (*chain.HistoryProof, error) {
+		if e != s.Client {
+			// A hung endpoint must not use up the attempt of one that answers.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, c.options.RequestTimeout/2)
+			defer cancel()
+		}
 		proof, err := e.GetHistoryProof(ctx, later.HistorySize(), index)
 		if err != nil {
 			// The refusal's own class, such as ErrNotPublished, would describe the caller's round.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -121,29 +122,27 @@ func (v *View) readPrice(pair string, price *Price) (*Price, error) {
 
 // GetPriceWithin is Snapshot.GetPriceWithin for the newest round. It also fails as GetLatestRound does.
 func (v *View) GetPriceWithin(pair string, toleranceBps int, maxEvidenceAge time.Duration) (*Price, error) {
-	snapshot, err := v.getSnapshot(v.state.Load())
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.GetPriceWithin(pair, toleranceBps, maxEvidenceAge)
+	return readViewValue(v, pair, func(s *Snapshot, pair string) (*Price, error) {
+		return s.GetPriceWithin(pair, toleranceBps, maxEvidenceAge)
+	})
 }
 
 // GetResult is Snapshot.GetResult for the newest round. It also fails as GetLatestRound does.
 func (v *View) GetResult(pair string) (*Result, error) {
-	snapshot, err := v.getSnapshot(v.state.Load())
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.GetResult(pair)
+	return readViewValue(v, pair, (*Snapshot).GetResult)
 }
 
 // GetRate returns the rate of pair in the newest round. It fails as GetLatestRound and Snapshot.GetRate do.
 func (v *View) GetRate(pair string) (*Rate, error) {
+	return readViewValue(v, pair, (*Snapshot).GetRate)
+}
+
+func readViewValue[T any](v *View, pair string, getValue func(*Snapshot, string) (*T, error)) (*T, error) {
 	snapshot, err := v.getSnapshot(v.state.Load())
 	if err != nil {
 		return nil, err
 	}
-	return snapshot.GetRate(pair)
+	return getValue(snapshot, pair)
 }
 
 // WaitForRound returns the newest round once it is fresh and above round after. A slow caller skips rounds.
@@ -179,5 +178,42 @@ func (v *View) WaitForRound(ctx context.Context, after uint64) (*Snapshot, error
 			return nil, ctx.Err()
 		}
 		isReportDue = true
+	}
+}
+
+// viewSet holds the open views of a client, so that none stays behind a latest round that the client has returned.
+type viewSet struct {
+	mutex sync.Mutex
+	views map[*View]struct{}
+}
+
+func (s *viewSet) addView(view *View) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.views == nil {
+		s.views = map[*View]struct{}{}
+	}
+	s.views[view] = struct{}{}
+}
+
+func (s *viewSet) removeView(view *View) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.views, view)
+}
+
+// storeSnapshot advances each view to snapshot, which an endpoint has served as its latest round.
+func (s *viewSet) storeSnapshot(snapshot *Snapshot) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var replaced []*viewState
+	for view := range s.views {
+		if snapshot.Header.Round > view.state.Load().getRound() {
+			replaced = append(replaced, view.swapState(snapshot, nil))
+		}
+	}
+	// A caller that one view wakes may read another.
+	for _, state := range replaced {
+		close(state.replaced)
 	}
 }
