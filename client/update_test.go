@@ -27,21 +27,21 @@ func TestUpdateProvesTheLatestRound(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrStale)
 }
 
+// A history proof makes the certificate of a past round unnecessary for a client, but a contract needs it.
 func TestUpdateHasAValidCertificateDespiteALyingEndpoint(t *testing.T) {
 	t.Parallel()
 	network, pairs := newNetwork(5), []string{"BTC-USD"}
 	forged := cloneRound(t, network.Rounds[2])
 	forged.Certificate = network.Rounds[1].Certificate
-	oracle := newClient(t, network, client.Options{}, startRoundsNode(t, network, "/v1/rounds/2", forged), startNode(t, network).URL)
+	oracle := newClient(t, network, client.Options{}, startRoundsNode(t, network, "/v1/rounds", forged), startNode(t, network).URL)
 	_, err := oracle.GetLatestRound(newContext(t))
 	require.NoError(t, err)
 	snapshot, err := oracle.GetRound(newContext(t), 2)
 	require.NoError(t, err)
-	require.Equal(t, forged.Certificate, snapshot.Certificate, "the history proof has replaced the certificate")
 
 	expected, err := evm.NewUpdate(network.Rounds[2], network.Tip.Committee, pairs, evm.Options{})
 	require.NoError(t, err)
-	update, err := snapshot.GetUpdate(newContext(t), pairs, evm.Options{})
+	update, err := snapshot.GetUpdate(pairs, evm.Options{})
 	require.NoError(t, err)
 	require.Equal(t, expected, update)
 }

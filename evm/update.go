@@ -80,7 +80,9 @@ func NewEncoder(round *chain.Round, committee *chain.Committee, getTree func() *
 
 // NewUpdate is Encoder.EncodeUpdate for a single use.
 func NewUpdate(round *chain.Round, committee *chain.Committee, pairs []string, options Options) (*Update, error) {
-	getTree := func() *chain.ResultTree { return chain.NewResultTree(round.Header.FormatVersion, committee, round.Results) }
+	getTree := func() *chain.ResultTree {
+		return chain.NewResultTree(round.Header.FormatVersion, committee, round.Results)
+	}
 	return NewEncoder(round, committee, getTree).EncodeUpdate(pairs, options)
 }
 

@@ -47,7 +47,8 @@ func TestVectorsMatchImplementation(t *testing.T) {
 		require.NoError(t, err)
 		vectors = append(vectors, updateVector{pairs, index == 1, update})
 	}
-	expected, err := json.Marshal(map[string]any{"committee": committee, "round": schema.NewRound(round, committee.Pairs), "updates": vectors})
+	expected, err := json.Marshal(map[string]any{"committee": committee, "round": schema.NewRound(round, committee.Pairs),
+		"updates": vectors})
 	require.NoError(t, err)
 	if *updateVectors {
 		require.NoError(t, os.WriteFile(vectorsPath, append(expected, '\n'), 0o644))
@@ -60,13 +61,13 @@ func TestVectorsMatchImplementation(t *testing.T) {
 func TestInvalidInputsAreRefused(t *testing.T) {
 	round, committee := newRound()
 	for expectedError, change := range map[string]func(*chain.Round) []string{
-		"pairs is empty":           func(*chain.Round) []string { return nil },
-		"is not BASE-QUOTE":        func(*chain.Round) []string { return []string{"BTC"} },
-		"unknown pair ETH-USD":     func(*chain.Round) []string { return []string{"BTC-USD", "eth/usd"} },
-		"has 1 results":            func(r *chain.Round) []string { r.Results = r.Results[:1]; return committee.Pairs },
-		"no certificate":           func(r *chain.Round) []string { r.Certificate.Kind = chain.Restart; return committee.Pairs },
-		"verify only format 2":     func(r *chain.Round) []string { r.Header.FormatVersion = chain.Format1; return committee.Pairs },
-		"not a point of the curve": func(r *chain.Round) []string { r.Certificate.Signature = chain.BLSSignature{}; return committee.Pairs },
+		"pairs is empty":       func(*chain.Round) []string { return nil },
+		"is not BASE-QUOTE":    func(*chain.Round) []string { return []string{"BTC"} },
+		"unknown pair ETH-USD": func(*chain.Round) []string { return []string{"BTC-USD", "eth/usd"} },
+		"has 1 results":        func(r *chain.Round) []string { r.Results = r.Results[:1]; return committee.Pairs },
+		"no certificate":       func(r *chain.Round) []string { r.Certificate.Kind = chain.Restart; return committee.Pairs },
+		"verify only format 2": func(r *chain.Round) []string { r.Header.FormatVersion = chain.Format1; return committee.Pairs },
+		"not a point":          func(r *chain.Round) []string { r.Certificate.Signature = chain.BLSSignature{}; return committee.Pairs },
 	} {
 		changed := *round
 		pairs := change(&changed)

@@ -16,6 +16,10 @@ import (
 
 func TestCalldataProvesTheSelectedRound(t *testing.T) {
 	t.Parallel()
+	type answer struct {
+		evm.Update
+		Stale *bool
+	}
 	network := newNetwork(2)
 	network.AddRound(chaintest.Options{Round: 5})
 	network.HandOver(10, []string{"NEW-USD", "BTC-USD"})
@@ -27,17 +31,17 @@ func TestCalldataProvesTheSelectedRound(t *testing.T) {
 		fmt.Sprint("&after_ms=", network.Rounds[2].Header.TimestampMs): network.Rounds[2],
 	} {
 		for _, includeKeys := range []bool{false, true} {
-			expected, err := evm.NewUpdate(round, network.Committees[round.Header.CommitteeHash], pairs, evm.Options{IncludeKeys: includeKeys})
+			expected, err := evm.NewUpdate(round, network.Committees[round.Header.CommitteeHash], pairs,
+				evm.Options{IncludeKeys: includeKeys})
 			require.NoError(t, err)
 			url := fmt.Sprintf("%s/v1/calldata?pairs=t1/usd,BTC-USD&include_keys=%t%s", node.URL, includeKeys, query)
-			require.Equal(t, *expected, getJSON[evm.Update](t, url), query)
+			require.Equal(t, *expected, getJSON[answer](t, url).Update, query)
 		}
 	}
 
-	type staleFlag struct{ Stale *bool }
 	network.AdvanceClock(time.Minute)
-	require.Equal(t, staleFlag{new(true)}, getJSON[staleFlag](t, node.URL+"/v1/calldata?pairs=BTC-USD"))
-	require.Equal(t, staleFlag{}, getJSON[staleFlag](t, node.URL+"/v1/calldata?pairs=BTC-USD"+afterRound2))
+	require.Equal(t, new(true), getJSON[answer](t, node.URL+"/v1/calldata?pairs=BTC-USD").Stale)
+	require.Nil(t, getJSON[answer](t, node.URL+"/v1/calldata?pairs=BTC-USD"+afterRound2).Stale)
 }
 
 func TestCalldataRefusals(t *testing.T) {

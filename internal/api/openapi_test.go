@@ -29,8 +29,9 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 	examples := map[string][]string{
 		"/v1/rounds/latest": {"/v1/rounds/latest", "/v1/rounds/latest?pairs=BTC-USD,T4-USD,NOPE-USD",
 			"/v1/rounds/latest?format=binary", "/v1/rounds/latest?min_round=99", "/v1/rounds/latest?proof=true"},
-		"/v1/rounds":                      {"/v1/rounds", "/v1/rounds?proof=true&tree_size=7&limit=2", "/v1/rounds?proof=true"},
-		"/v1/calldata":                    {"/v1/calldata?pairs=BTC-USD,T4-USD", "/v1/calldata?pairs=BTC-USD&round=2&include_keys=true", "/v1/calldata"},
+		"/v1/rounds": {"/v1/rounds", "/v1/rounds?proof=true&tree_size=7&limit=2", "/v1/rounds?proof=true"},
+		"/v1/calldata": {"/v1/calldata?pairs=BTC-USD,T4-USD",
+			"/v1/calldata?pairs=BTC-USD&round=2&include_keys=true", "/v1/calldata?pairs=NOPE-USD"},
 		"/v1/pairs":                       {"/v1/pairs", "/v1/pairs?proof=true"},
 		"/v1/history/{tree_size}/{index}": {"/v1/history/1/0", "/v1/history/5/2", "/v1/history/99/2"},
 		"/v1/history/leaves":              {"/v1/history/leaves?to=5", "/v1/history/leaves?to=5&limit=2"},

@@ -74,9 +74,9 @@ func (m *aaveMarket) transact(account *ethnode.Account, address *common.Address,
 	return must(m.node.WaitForReceipt(m.t.Context(), hash))
 }
 
-func (m *aaveMarket) send(account *ethnode.Account, target boundContract, method string, arguments ...any) *types.Receipt {
+func (m *aaveMarket) send(account *ethnode.Account, target boundContract, method string, arguments ...any) {
 	m.t.Helper()
-	return m.transact(account, &target.address, target.EncodeCall(method, arguments...))
+	m.transact(account, &target.address, target.EncodeCall(method, arguments...))
 }
 
 func (m *aaveMarket) read(target boundContract, method string, arguments ...any) []any {

@@ -3,9 +3,7 @@ package test
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"math/big"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -67,11 +65,11 @@ type network struct {
 	environment []string
 }
 
-// getBlock returns a code block of a section of docs/contracts.md.
-func getBlock(t *testing.T, heading, language string, index int) string {
+// getBlock returns a shell block of a section of docs/contracts.md.
+func getBlock(t *testing.T, heading string, index int) string {
 	_, section, _ := strings.Cut(string(must(os.ReadFile(evmtest.GetRepositoryPath("docs/contracts.md")))), "# "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n##")
-	blocks := regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllStringSubmatch(section, -1)
+	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
 	require.Greater(t, len(blocks), index, "section %q", heading)
 	return strings.TrimSpace(blocks[index][1])
 }
@@ -117,7 +115,7 @@ func startNetwork(t *testing.T, port int) *network {
 	n.runScript("make relay; go build -o bin/ ./cmd/oracle")
 	marketFile := filepath.Join(n.directory, "falling.toml")
 	require.NoError(t, os.WriteFile(marketFile, fmt.Appendf(nil, marketTemplate, time.Now().UTC().Format(time.RFC3339)), 0o600))
-	n.startScript("devnet.log", fmt.Sprintf("%s DEVNET_FLAGS='--rpc-port %d --dir %s -- --market %s %s'", getBlock(t, "Try it", "sh", 0),
+	n.startScript("devnet.log", fmt.Sprintf("%s DEVNET_FLAGS='--rpc-port %d --dir %s -- --market %s %s'", getBlock(t, "Try it", 0),
 		port, n.directory, marketFile, "--validators 4 --standbys 1 --period 1s --epoch-rounds 5"))
 	n.waitUntil("the devnet is ready", func(t *assert.CollectT) {
 		assert.Contains(t, string(must(os.ReadFile(filepath.Join(n.directory, "devnet.log")))), "Ready: ")
@@ -160,19 +158,19 @@ func (n *network) requireOraclePrice(adapter common.Address, decimals int64) *cl
 func (n *network) checkCalldataExamples() {
 	const heading = "Prove a price in your own transaction"
 	var update evm.Update
-	require.NoError(n.t, json.Unmarshal([]byte(n.runScript(getBlock(n.t, heading, "sh", 0)+" --silent")), &update))
+	require.NoError(n.t, json.Unmarshal([]byte(n.runScript(getBlock(n.t, heading, 0)+" --silent")), &update))
 	verifier := common.HexToAddress(n.runScript("echo $VERIFIER"))
 	must(n.node.Transact(n.t.Context(), anvil.GetAccount(1), &verifier, update.Calldata))
 	stored := must(n.node.NewReader(nil).ReadStoredPrices(n.t.Context(), verifier, uint16(update.PairIDs[1])))[0]
 	require.InDelta(n.t, update.TimestampMs/1000, stored.Time.Int64(), 1)
 	require.Positive(n.t, stored.Estimate.Sign())
-	require.Regexp(n.t, `^BTC-USD [0-9.]+, bounds [0-9.]+ to [0-9.]+: success, \d+ gas$`, n.runScript(getBlock(n.t, heading, "sh", 1)))
+	require.Regexp(n.t, `^BTC-USD [0-9.]+, bounds [0-9.]+ to [0-9.]+: success, \d+ gas$`, n.runScript(getBlock(n.t, heading, 1)))
 }
 
 func TestManualAndALiquidationInAaveAcrossAHandover(t *testing.T) {
 	port := porttest.ReserveRange(t)
 	n := startNetwork(t, port)
-	readCommand := getBlock(t, "Try it", "sh", 1)
+	readCommand := getBlock(t, "Try it", 1)
 	require.Regexp(t, `^BTC-USD [0-9.]+ at `, n.runScript(readCommand))
 	devnetAdapter := common.HexToAddress(regexp.MustCompile(`0x\w{40}`).FindString(readCommand))
 	n.requireOraclePrice(devnetAdapter, 18)
@@ -180,13 +178,14 @@ func TestManualAndALiquidationInAaveAcrossAHandover(t *testing.T) {
 	n.setVariable("VERIFIER", must(n.node.NewReader(nil).ReadAdapterSettings(t.Context(), devnetAdapter)).Verifier)
 	n.checkCalldataExamples()
 
-	deployment := getBlock(t, "Deploy", "sh", 0)
+	deployment := getBlock(t, "Deploy", 0)
+	_, adapterDeployment, _ := strings.Cut(deployment, "\n")
 	addresses := strings.Fields(n.runScript(deployment + "\necho $VERIFIER $ADAPTER\n" +
-		strings.Replace(deployment[strings.Index(deployment, "ADAPTER="):], "BTC-USD", "USDC-USD", 1) + "\necho $ADAPTER"))
-	verifier, adapter, debtAdapter := common.HexToAddress(addresses[0]), common.HexToAddress(addresses[1]), common.HexToAddress(addresses[2])
-	n.setVariable("VERIFIER", verifier)
+		strings.Replace(adapterDeployment, "BTC-USD", "USDC-USD", 1) + "\necho $ADAPTER"))
+	adapter, debtAdapter := common.HexToAddress(addresses[1]), common.HexToAddress(addresses[2])
+	n.setVariable("VERIFIER", addresses[0])
 	metricsAddress := devnet.JoinAddress(devnet.LoopbackHost, port+1)
-	relayerCommand := regexp.MustCompile(`--metrics-address \S+`).ReplaceAllString(getBlock(t, "Run a relayer", "sh", 0),
+	relayerCommand := regexp.MustCompile(`--metrics-address \S+`).ReplaceAllString(getBlock(t, "Run a relayer", 0),
 		"--metrics-address "+metricsAddress)
 	relayer := n.startScript("relayer.log", relayerCommand)
 
@@ -210,16 +209,17 @@ func TestManualAndALiquidationInAaveAcrossAHandover(t *testing.T) {
 	})
 	require.ErrorContains(t, market.simulateLiquidation(borrower), `"45"`)
 	n.startScript("relayer.log", relayerCommand)
-	n.waitUntil("the position is unhealthy", func(collect *assert.CollectT) { assert.NoError(collect, market.simulateLiquidation(borrower)) })
+	n.waitUntil("the position is unhealthy", func(collect *assert.CollectT) {
+		assert.NoError(collect, market.simulateLiquidation(borrower))
+	})
 	require.NotEqual(t, oldCommittee, n.requireOraclePrice(adapter, aaveDecimals).Header.CommitteeHash)
 
 	receipt := market.transact(market.owner, &market.pool.address, market.encodeLiquidation(borrower))
 	seized := market.read(market.collateral, "balanceOf", market.owner.Address)[0].(*big.Int)
 	require.Greater(t, seized.Int64(), int64(0.4e8), "the liquidator repays half of the debt, and gets that value with a bonus")
 	t.Logf("Aave has liquidated %s of 1e8 units for %d gas", seized, receipt.GasUsed)
-	response := must(http.Get("http://" + metricsAddress + "/metrics"))
-	defer response.Body.Close()
-	require.Contains(t, string(must(io.ReadAll(response.Body))), `oracle_relay_transactions_total{action="handover",result="succeeded"} 1`)
+	require.Contains(t, n.runScript("curl --silent "+metricsAddress+"/metrics"),
+		`oracle_relay_transactions_total{action="handover",result="succeeded"} 1`)
 
 	require.NoError(t, n.node.Client.Client().CallContext(t.Context(), nil, "evm_mine", time.Now().Add(time.Hour).Unix()))
 	require.ErrorContains(t, market.simulateLiquidation(borrower), "StalePrice", "Aave checks no age itself")

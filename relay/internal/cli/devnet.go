@@ -44,7 +44,7 @@ func newDevnetCommand() *cobra.Command {
 			f.oracleArguments = args
 			err := f.runDevnet(command.Context(), command.OutOrStdout())
 			if command.Context().Err() != nil {
-				return nil
+				err = nil // Ctrl-C has interrupted the start.
 			}
 			return err
 		},
@@ -122,7 +122,8 @@ func (f *devnetFlags) deployAndRelay(ctx context.Context, tasks *errgroup.Group,
 	if err != nil {
 		return err
 	}
-	relayerSettings.verifier, relayerSettings.policy.Pairs, relayerSettings.policy.Heartbeat = verifier, []string{devnetPair}, devnetHeartbeat
+	relayerSettings.verifier = verifier
+	relayerSettings.policy.Pairs, relayerSettings.policy.Heartbeat = []string{devnetPair}, devnetHeartbeat
 	tasks.Go(func() error { return relayerSettings.runRelayer(ctx, c, output) })
 	return retryDuringStart(ctx, func() error {
 		line, err := describePrice(ctx, c.nodes[0], adapter)

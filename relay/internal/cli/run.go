@@ -60,11 +60,13 @@ func newRunCommand() *cobra.Command {
 	connection.register(command)
 	flags, policy := command.Flags(), &f.policy
 	flags.Var((*addressFlag)(&f.verifier), "verifier", "the PriceVerifier")
-	flags.StringSliceVar(&policy.Pairs, "pair", nil, "pair to update; repeat it for more (default: none, for consumers that prove their own)")
+	flags.StringSliceVar(&policy.Pairs, "pair", nil,
+		"pair to update; repeat it for more (default: none, for consumers that prove their own)")
 	flags.IntVar(&policy.DeviationBps, "deviation-bps", policy.DeviationBps, "update a pair whose estimate has moved this far")
 	flags.DurationVar(&policy.Heartbeat, "heartbeat", policy.Heartbeat, "update a pair whose stored result is this old")
 	flags.IntVar(&policy.ToleranceBps, "tolerance-bps", policy.ToleranceBps, "the adapters' tolerance; update a pair that crosses it")
-	flags.DurationVar(&policy.MaxEvidenceAge, "max-evidence-age", policy.MaxEvidenceAge, "the adapters' limit; update a pair that crosses it")
+	flags.DurationVar(&policy.MaxEvidenceAge, "max-evidence-age", policy.MaxEvidenceAge,
+		"the adapters' limit; update a pair that crosses it")
 	flags.BoolVar(&policy.StoresKeys, "store-keys", policy.StoresKeys, "store each committee's keys, which makes later updates cheaper")
 	flags.DurationVar(&f.standbyDelay, "standby-delay", 0, "send only what another relayer has left undone for this long")
 	flags.DurationVar(&f.replaceAfter, "replace-after", f.replaceAfter, "replace a transaction that has waited this long")

@@ -42,7 +42,8 @@ func TestAdapterServesThePrice(t *testing.T) {
 	}}), "T6-USD"))
 	roundTime, answer := new(big.Int).SetUint64(f.Time), big.NewInt(104321_63000000)
 	f.Time += 5
-	expected := contract.RoundData{RoundID: roundTime, Answer: answer, StartedAt: roundTime, UpdatedAt: roundTime, AnsweredInRound: roundTime}
+	expected := contract.RoundData{RoundID: roundTime, Answer: answer, StartedAt: roundTime, UpdatedAt: roundTime,
+		AnsweredInRound: roundTime}
 	require.Equal(t, expected, must(reader.ReadRoundData(t.Context(), adapter)))
 	require.Equal(t, answer, new(big.Int).SetBytes(f.Send(adapter, contract.Adapter.EncodeCall("latestAnswer")).Output))
 	require.Equal(t, f.Send(adapter, contract.Adapter.EncodeCall("latestRoundData")).Output,
@@ -79,7 +80,8 @@ func TestAdapterRevertsOutsideItsLimits(t *testing.T) {
 				return
 			}
 			require.False(t, round.Results[0].IsPriced())
-			require.Equal(t, "100000000000000000000", must(contract.Reader(f.Call).ReadRoundData(t.Context(), adapter.Address)).Answer.String())
+			require.Equal(t, "100000000000000000000", must(contract.Reader(f.Call).ReadRoundData(t.Context(),
+				adapter.Address)).Answer.String())
 		})
 	}
 }

@@ -222,7 +222,8 @@ func TestRetiredKeysAreNoEvidenceAfterTheTrustPeriod(t *testing.T) {
 	require.NoError(t, f.submitHandover(handover))
 	require.NoError(t, f.submitUpdate(f.addRound(chaintest.Options{Round: 14*day - 90})))
 	f.Time += 200
-	requireRevert(t, "UnknownCommittee", f.send(must(contract.EncodeChallenge(f.getSignedHeader(retired.addRound(chaintest.Options{Round: 50}))))))
+	requireRevert(t, "UnknownCommittee",
+		f.send(must(contract.EncodeChallenge(f.getSignedHeader(retired.addRound(chaintest.Options{Round: 50}))))))
 }
 
 func TestEarlierEvidenceDoesNotStopANewVerifier(t *testing.T) {

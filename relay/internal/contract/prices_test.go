@@ -27,7 +27,8 @@ func (f *fixture) replaceResults(round *chain.Round, results []chain.Result) {
 }
 
 func TestEveryCodeDecodesAsInPackageChain(t *testing.T) {
-	for _, text := range []string{"1e-18", "1.0000001e-18", "1.7e-17", "0.00002417", "1", "9.9999999", "104321.57", "5.8823529e16", "1e18"} {
+	for _, text := range []string{"1e-18", "1.0000001e-18", "1.7e-17", "0.00002417", "1", "9.9999999", "104321.57", "5.8823529e16",
+		"1e18"} {
 		f := newFixture(t, 4, 256)
 		round, results := f.addRound(chaintest.Options{}), make([]chain.Result, 256)
 		for code := range results {
@@ -156,11 +157,13 @@ func TestProvePriceReturnsTheProvenPrice(t *testing.T) {
 	f := newFixture(t, 4, 8)
 	older, newer := f.addPricedRound("100"), f.addPricedRound("101")
 	for _, round := range []*chain.Round{newer, older} {
-		receipt := f.Send(f.verifier, contract.Verifier.EncodeCall("provePrice", []byte(f.encodeUpdate(round).Data), new(big.Int), defaultLimits))
+		receipt := f.Send(f.verifier, contract.Verifier.EncodeCall("provePrice", []byte(f.encodeUpdate(round).Data), new(big.Int),
+			defaultLimits))
 		require.NoError(t, receipt.Err)
 		require.Equal(t, scaleText("101"), decodePrice(receipt.Output).Estimate.String())
 	}
-	requireRevert(t, "NoPrice", f.send(contract.Verifier.EncodeCall("provePrice", []byte(f.encodeUpdate(newer).Data), big.NewInt(4), noLimits)))
+	requireRevert(t, "NoPrice", f.send(contract.Verifier.EncodeCall("provePrice", []byte(f.encodeUpdate(newer).Data), big.NewInt(4),
+		noLimits)))
 }
 
 func TestManualsConsumerValuesCollateralAtTheUpperBound(t *testing.T) {

@@ -30,7 +30,8 @@ func (f *fixture) readNonce(r *testRelayer) uint64 {
 // sendTransfer sends a transaction of another process with the relayer's account and next nonce.
 func (f *fixture) sendTransfer(r *testRelayer, gwei int64) {
 	fee := big.NewInt(gwei * params.GWei)
-	transaction := must(f.node.SignCall(f.t.Context(), r.Account, f.readNonce(r), ethnode.Fees{Tip: fee, Cap: fee}, &common.Address{0xee}, nil))
+	transaction := must(f.node.SignCall(f.t.Context(), r.Account, f.readNonce(r), ethnode.Fees{Tip: fee, Cap: fee},
+		&common.Address{0xee}, nil))
 	require.NoError(f.t, f.node.SendTransaction(f.t.Context(), transaction))
 }
 

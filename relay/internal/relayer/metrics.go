@@ -35,7 +35,8 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		diverged:       newGauge("diverged", "1 while the verifier is active on another branch than the oracle's nodes."),
 		errors:         newCounters("errors_total", "Failed steps, by their source: oracle or evm.", "source"),
 		transactions: newCounters("transactions_total",
-			"Transactions by action and result: sent, and then succeeded, reverted or displaced by one of another process.", "action", "result"),
+			"Transactions by action and result: sent, and then succeeded, reverted or displaced by one of another process.", "action",
+			"result"),
 		gasUsed: newCounters("gas_used_total", "Gas of the transactions that have succeeded or reverted.", "action"),
 	}
 }

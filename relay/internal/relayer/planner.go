@@ -263,7 +263,7 @@ func (p *planner) findUpdate(ctx context.Context, v *view) (*action, error) {
 	if !isAnyDue {
 		return nil, nil
 	}
-	update, err := v.latest.GetUpdate(ctx, pairs, evm.Options{IncludeKeys: v.state.MissingKeyCount > 0})
+	update, err := v.latest.GetUpdate(pairs, evm.Options{IncludeKeys: v.state.MissingKeyCount > 0})
 	if err != nil {
 		return nil, markOracleError(err)
 	}

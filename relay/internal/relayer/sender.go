@@ -104,7 +104,8 @@ func (s *sender) send(ctx context.Context, node *ethnode.Node, head *types.Heade
 	case !ethnode.IsUnderpriced(err):
 		return fmt.Errorf("send %s: %w", due.name, err)
 	case fees.Cap.Cmp(s.options.MaxFee) == 0:
-		return fmt.Errorf("send %s: the fee limit of %s wei cannot replace the transaction with nonce %d: %w", due.name, fees.Cap, s.nonce, err)
+		return fmt.Errorf("send %s: the fee limit of %s wei cannot replace the transaction with nonce %d: %w", due.name, fees.Cap,
+			s.nonce, err)
 	case s.sentAt.IsZero() || hasNewBlock:
 		// An earlier process, a reorganization or a lost reply has left a transaction with unknown fees. The next step offers more.
 		s.heldFees = &fees
