@@ -121,7 +121,7 @@ contract PriceVerifier is IPriceVerifier, LightClient {
     function storeGroups(bytes calldata entries, uint256 time) private {
         // solhint-disable-next-line avoid-tx-origin
         if (msg.sender == tx.origin && msg.sender.code.length == 0) {
-            // This call is the whole transaction, so no read can follow it. That saves 220 gas per group.
+            // This call is the whole transaction, so no consumer reads before or after it. That saves 220 gas per group.
             assembly ("memory-safe") {
                 let end := add(entries.offset, entries.length)
                 for { let entry := entries.offset } lt(entry, end) { entry := add(entry, ENTRY_SIZE) } {

@@ -18,7 +18,7 @@ func TestCalldataProvesTheSelectedRound(t *testing.T) {
 	t.Parallel()
 	type answer struct {
 		evm.Update
-		Stale *bool
+		Stale *bool `json:"stale"`
 	}
 	network := newNetwork(2)
 	network.AddRound(chaintest.Options{Round: 5})

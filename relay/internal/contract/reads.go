@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/big"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -114,15 +115,21 @@ func (r Reader) ReadState(ctx context.Context, verifier common.Address) (*State,
 		outputs.CommitteeHash, int(outputs.MissingKeyCount.Int64())}, nil
 }
 
-// ReadHandoverHash returns the hash of the header with which the verifier has retired a committee, or zero.
-func (r Reader) ReadHandoverHash(ctx context.Context, verifier common.Address, committeeHash chain.Hash) (chain.Hash, error) {
+// ReadChallengeableHandover returns the hash of the header with which the verifier has retired a committee, or zero if it has not,
+// or if that handover is final by now.
+func (r Reader) ReadChallengeableHandover(ctx context.Context, verifier common.Address, committeeHash chain.Hash, now time.Time) (
+	chain.Hash, error,
+) {
 	var term struct {
 		Table                           common.Address
 		HandoverRound, EvidenceDeadline *big.Int
 		HandoverHash                    [32]byte
 	}
 	err := r.Read(ctx, Verifier, verifier, &term, "retiredTerms", committeeHash)
-	return term.HandoverHash, err
+	if err != nil || term.EvidenceDeadline.Int64() < now.Unix() {
+		return chain.Hash{}, err
+	}
+	return term.HandoverHash, nil
 }
 
 // ReadStoredPrices calls getUncheckedPrices.

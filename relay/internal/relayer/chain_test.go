@@ -2,6 +2,7 @@ package relayer_test
 
 import (
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -123,8 +124,12 @@ func TestForgedRoundInTheVerifierStopsIt(t *testing.T) {
 }
 
 func TestForgedHandoverIsChallenged(t *testing.T) {
-	for name, test := range map[string]struct{ isRealHandover, hasRealSuccessor bool }{
-		"the committee is still active": {}, "another successor": {true, false}, "the real successor": {true, true},
+	for name, test := range map[string]struct {
+		isRealHandover, hasRealSuccessor bool
+		delay                            time.Duration
+	}{
+		"the committee is still active": {}, "another successor": {true, false, 0}, "the real successor": {true, true, 0},
+		"it is too late, which must not stop updates": {true, true, 25 * time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -145,8 +150,16 @@ func TestForgedHandoverIsChallenged(t *testing.T) {
 			f.submit(must(contract.EncodeHandover(signed, next)))
 
 			r := f.newRelayer()
-			require.Equal(t, []string{"challenge"}, r.settle())
-			f.requireStopped(r, contract.Forked)
+			if test.delay == 0 {
+				require.Equal(t, []string{"challenge"}, r.settle())
+				f.requireStopped(r, contract.Forked)
+				return
+			}
+			// A relayer has followed the real successor, which makes the forged header no longer the tip.
+			f.submitRound(f.network.Rounds[f.network.Tip.Header.Round])
+			round := f.publishRound(test.delay, "100")
+			require.Equal(t, []string{"update"}, r.settle())
+			f.requireRelayed(round)
 		})
 	}
 }
@@ -183,7 +196,18 @@ func TestEndpointWithoutHistoryStopsNoUpdateAndNoHandover(t *testing.T) {
 	f.network.HandOver(10, f.network.Tip.Committee.Pairs)
 	round = f.publishRound(time.Second, "110")
 	complete := f.network.StartNode(t, apitest.NodeOptions{})
-	r := f.newRelayer(func(options *relayer.Options) { options.Oracle.Endpoints = []string{f.oracle.URL, complete.URL} })
+	checkpointFile := filepath.Join(t.TempDir(), "checkpoint.json")
+	r := f.newRelayer(func(options *relayer.Options) {
+		options.Oracle.Endpoints, options.Oracle.CheckpointFile = []string{f.oracle.URL, complete.URL}, checkpointFile
+	})
 	require.Equal(t, []string{"handover", "update"}, r.settle())
 	f.requireRelayed(round)
+
+	require.NoError(t, r.Close())
+	f.network.AddRounds(5)
+	round = f.publishRound(time.Second, "120")
+	r = f.newRelayer(func(options *relayer.Options) { options.Oracle.CheckpointFile = checkpointFile })
+	require.Equal(t, []string{"update"}, r.settle())
+	f.requireRelayed(round)
+	require.Contains(t, r.log.String(), "last handover could not be compared")
 }

@@ -18,7 +18,7 @@ import (
 const (
 	// keepAliveAge is the age of the verifier's newest header at which it gets another, long before it would expire.
 	keepAliveAge = 24 * time.Hour
-	// auditTimeout bounds the delay of a price update by the comparison of the verifier's newest header with the oracle's chain.
+	// auditTimeout bounds the delay of a price update by a comparison of the verifier's headers with the oracle's chain.
 	auditTimeout = time.Second
 	// maxChallengedTerms bounds the search for the handover at which a verifier has left the oracle's chain.
 	maxChallengedTerms = 32
@@ -116,8 +116,10 @@ func (p *planner) reportFork(ctx context.Context, state *contract.State, fork *c
 // Without one, isCurrent says whether the verifier would accept the latest round.
 func (p *planner) followChain(ctx context.Context, v *view) (due *action, isCurrent bool, err error) {
 	termIndex := slices.IndexFunc(v.terms, func(term client.Term) bool { return term.CommitteeHash == v.state.CommitteeHash })
-	if due, err = p.challengeHandovers(ctx, v, termIndex); due != nil || err != nil || termIndex < 0 {
+	if due, err = p.challengeHandovers(ctx, v, termIndex); due != nil || termIndex < 0 {
 		return due, false, err
+	} else if err != nil {
+		p.warn("the verifier's last handover could not be compared with the oracle's", "error", err)
 	}
 	target, isLastTerm := contract.SignedHeader{CertifiedHeader: v.header, Committee: v.latest.Committee}, termIndex == len(v.terms)-1
 	if !isLastTerm {
@@ -188,9 +190,12 @@ func (p *planner) challengeHandovers(ctx context.Context, v *view, termIndex int
 	terms := v.terms[max(0, len(v.terms)-maxChallengedTerms):]
 	if termIndex >= 0 {
 		terms = v.terms[max(0, termIndex-1):termIndex]
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, auditTimeout)
+		defer cancel()
 	}
 	for _, term := range slices.Backward(terms) {
-		handoverHash, err := v.reader.ReadHandoverHash(ctx, p.verifier, term.CommitteeHash)
+		handoverHash, err := v.reader.ReadChallengeableHandover(ctx, p.verifier, term.CommitteeHash, time.UnixMilli(v.header.TimestampMs))
 		if err != nil {
 			return nil, err
 		}
