@@ -44,8 +44,8 @@ func (v *verifier) checkAgreement(promise *Promise) {
 func (v *verifier) checkOrder(promise *Promise) {
 	tip := proof.Tip{Header: v.genesisHeader}
 	for _, round := range v.chain {
-		for index, header := range v.listHeadersAfter(tip.Round, &round.Header) {
-			promise.expect(header.Extends(tip.Header) && header.TimestampMs > tip.TimestampMs && (index == 0 || header.FollowsRestart()),
+		for _, header := range v.listHeadersAfter(tip.Round, &round.Header) {
+			promise.expect(header.Extends(tip.Header) && header.TimestampMs > tip.TimestampMs,
 				"round %d does not extend round %d", header.Round, tip.Round)
 			round.parent = tip
 			tip = v.extendTip(tip, header, round)

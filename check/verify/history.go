@@ -8,8 +8,12 @@ import (
 	"github.com/pico-markets/oracle/check/record"
 )
 
-// findRestartBase returns the parent of header if header follows a restart and a client has received that parent, or else nil.
+// findRestartBase returns the parent of header if that is the base of a restart and a client has received it, or else nil.
+// A restart from a handover leaves the next committee's incarnation unchanged.
 func (v *verifier) findRestartBase(header *proof.Header) *proof.Header {
+	if base := v.bases[header.PreviousHash]; base != nil && base.NextCommitteeHash != base.CommitteeHash {
+		return base
+	}
 	if !header.FollowsRestart() {
 		return nil
 	}
@@ -45,8 +49,15 @@ func (v *verifier) isGapJustified(event *record.Event) bool {
 		return false
 	}
 	next := v.listHeadersAfter(event.Round, &published.Header)[0]
+	isUnknown := body.Error.Code == "unknown" && body.Error.NextRound <= published.Round
 	if next.FollowsRestart() && next.PreviousRound <= event.Round && event.Round < next.Incarnation {
-		return body.Error.Code == "unknown" && body.Error.NextRound <= published.Round
+		return isUnknown
+	}
+	// An uncertified header proves neither its own round, nor that the rounds before it were skipped.
+	isUnproven := next.PreviousRound == event.Round && v.bases[next.PreviousHash] != nil ||
+		next.PreviousRound < event.Round && v.bases[next.ComputeHash()] != nil
+	if isUnproven && isUnknown {
+		return true
 	}
 	return body.Error.Code == "skipped" && v.rounds[event.Round] == nil && next.PreviousRound < event.Round &&
 		next.Round <= body.Error.NextRound && body.Error.NextRound <= published.Round

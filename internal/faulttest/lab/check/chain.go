@@ -51,7 +51,7 @@ func (c *checker) checkLink(previous, r *round) {
 		header.Incarnation != parent.Incarnation && header.Incarnation <= parent.Round:
 		c.addViolation(order, r.number, "format %d and incarnation %d cannot follow format %d and incarnation %d in round %d",
 			header.FormatVersion, header.Incarnation, parent.FormatVersion, parent.Incarnation, parent.Round)
-	case previous != nil && previous.audit == nil && !header.FollowsRestart():
+	case previous != nil && previous.audit == nil && !header.FollowsRestart() && !parent.IsHandover():
 		c.addViolation(durability, r.number, "the header extends the uncertified round %d without a restart", parent.Round)
 	case header.CommitteeHash != parent.NextCommitteeHash || c.committees[header.NextCommitteeHash] == nil:
 		c.addViolation(eligibility, r.number, "committee %s or its successor %s was not approved for the round", header.CommitteeHash,
@@ -116,13 +116,16 @@ func (c *checker) checkAbsences() {
 		if next := &later[nextIndex].link.Header; next.FollowsRestart() && r.number < next.Incarnation {
 			isJustified = absence.Code == schema.CodeUnknown
 		}
+		// An uncertified header proves neither its own round, nor that the rounds before it were skipped.
+		isUnproven := r.hasRestartCertificate || r.link == nil && !r.isPublished() && later[nextIndex].hasRestartCertificate
+		isJustified = isJustified || isUnproven && absence.Code == schema.CodeUnknown
 		c.expect(isJustified, agreement, r.number, "node %d calls the round %s, which the chain contradicts", absence.Node, absence.Code)
 	}
 }
 
-// isRestartBase reports whether r is the parent of the first header of an incarnation. A node may lack its certificate.
+// isRestartBase reports whether a node may lack the certificate of r. Only after a handover does the next header not show the restart.
 func (c *checker) isRestartBase(r *round) bool {
-	return r.link != nil && slices.ContainsFunc(c.rounds[r.number+1:], func(next *round) bool {
+	return r.hasRestartCertificate || r.link != nil && slices.ContainsFunc(c.rounds[r.number+1:], func(next *round) bool {
 		return next.link != nil && next.link.Header.PreviousRound == r.number && next.link.Header.FollowsRestart()
 	})
 }

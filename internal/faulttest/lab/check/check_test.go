@@ -199,6 +199,9 @@ func TestMutatedHistories(t *testing.T) {
 			f.Audits[2].IsUncertified = true
 			f.Receipts = slices.DeleteFunc(f.Receipts, func(receipt *history.Receipt) bool { return receipt.Round == 3 })
 		}},
+		"release in an incarnation without votes": {secrecy, "", func(f *fixture) {
+			f.publishRest().findSteps(5, history.StepRelease)[0].Incarnation = 3
+		}},
 		"wrong history root": {order, "", func(f *fixture) {
 			header := &f.publishRest().Audits[roundCount-1].Header
 			header.HistoryRoot[0]++

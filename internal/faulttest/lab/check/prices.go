@@ -26,11 +26,11 @@ func (c *checker) measurePrices() {
 	var errorsBps, missesBps []float64
 	var resultCount, avoidableCount, impreciseCount int
 	for _, r := range c.listPlannedRounds() {
+		if r.link != nil && r.link.Header.IsHandover() {
+			c.report.Handovers++
+		}
 		if r.audit == nil {
 			continue
-		}
-		if r.audit.Header.IsHandover() {
-			c.report.Handovers++
 		}
 		row, truths := &c.report.Rounds[r.number-1], c.listTruePrices(r)
 		for pair, price := range r.audit.Prices {

@@ -27,6 +27,8 @@ type round struct {
 	results []chain.Result
 	// link is audit, or else the round as the uncertified base of a restart.
 	link *history.Audit
+	// hasRestartCertificate means that some node served the round as the uncertified base of a restart.
+	hasRestartCertificate bool
 	// receipts holds the first verified receipt of each node's observer.
 	receipts map[int]*history.Receipt
 	// firstServed is when any client first had the round, or Forever.
@@ -56,6 +58,7 @@ func (r *round) addAudit(audit *history.Audit) {
 		r.audit, r.results = audit, audit.ListResults()
 	}
 	r.link = cmp.Or(r.audit, audit)
+	r.hasRestartCertificate = r.hasRestartCertificate || audit.IsUncertified
 }
 
 func (c *checker) getRound(number uint64) *round {

@@ -84,19 +84,26 @@ func (c *checker) checkReports() {
 }
 
 // checkSecrecy requires finalize votes of quorum weight, in one view of a seal, before an honest report leaves its node.
+// A restart repeats a height with new reports, so the votes of another incarnation do not count.
 func (c *checker) checkSecrecy() {
-	votes, releases := map[uint64][]*history.Step{}, map[uint64][]*history.Step{}
+	type instance struct{ height, incarnation uint64 }
+	votes, releases := map[instance][]*history.Step{}, map[instance][]*history.Step{}
 	for _, step := range c.Steps {
-		switch step.Kind {
+		switch key := (instance{step.Height, step.Incarnation}); step.Kind {
 		case history.StepFinalize:
-			votes[step.Height] = append(votes[step.Height], step)
+			votes[key] = append(votes[key], step)
 		case history.StepRelease:
-			releases[step.Height] = append(releases[step.Height], step)
+			releases[key] = append(releases[key], step)
 		}
 	}
-	rounds := c.indexByHeight()
-	for height, steps := range releases {
-		r := rounds[height]
+	rounds := map[uint64]*round{}
+	for _, r := range c.rounds {
+		if r.link != nil {
+			rounds[r.link.Header.Height-1] = r
+		}
+	}
+	for key, steps := range releases {
+		r := rounds[key.height]
 		if r == nil {
 			// The height was in progress at the end of the run.
 			if r = c.rounds[len(c.rounds)-1]; c.getCommitteeAt(c.end) != r.committee || !c.isComplete {
@@ -110,7 +117,7 @@ func (c *checker) checkSecrecy() {
 		first := slices.MinFunc(steps, func(a, b *history.Step) int { return cmp.Compare(a.At, b.At) })
 		// Without any vote, the Byzantine and the unrecorded members may still be a quorum.
 		votersByView := map[string]map[int]bool{"": {}}
-		for _, vote := range votes[height] {
+		for _, vote := range votes[key] {
 			if votersByView[vote.Detail] == nil {
 				votersByView[vote.Detail] = map[int]bool{}
 			}
@@ -126,7 +133,7 @@ func (c *checker) checkSecrecy() {
 		}
 		c.expect(isQuorum(weight, r.committee.TotalWeight), secrecy, r.number,
 			"the report of node %d for height %d left it at %s, when at most weight %d of %d had voted to finalize the seal",
-			first.Node, height, first.At, weight, r.committee.TotalWeight)
+			first.Node, key.height, first.At, weight, r.committee.TotalWeight)
 	}
 }
 

@@ -31,8 +31,8 @@ type tracer struct {
 	secret       []byte
 	secretHeight uint64
 	lastCommit   chain.Commit
-	// lastFinalize is the seal height and the view of the newest traced finalize vote.
-	lastFinalize [2]uint64
+	// lastFinalize is the seal height, the incarnation and the view of the newest traced finalize vote.
+	lastFinalize [3]uint64
 	// attackers are Byzantine at some time, and may send invalid entries in other members' names.
 	attackers map[chain.MemberKey]bool
 	received  map[uint64]chain.Bitmap
@@ -164,10 +164,11 @@ func (t *tracer) traceRecords(records []*wire.Record) {
 
 func (t *tracer) traceMessage(message *wire.Message) {
 	isFinalize := chain.VoteKind(message.GetVote().GetKind()) == chain.Finalize
-	if position := [2]uint64{message.Height, uint64(message.GetVote().GetView())}; isFinalize && wire.IsSealHeight(message.Height) &&
-		position != t.lastFinalize {
+	position := [3]uint64{message.Height, message.Incarnation, uint64(message.GetVote().GetView())}
+	if isFinalize && wire.IsSealHeight(message.Height) && position != t.lastFinalize {
 		t.lastFinalize = position
-		t.addStep(message.Height, history.StepFinalize).Detail = strconv.FormatUint(position[1], 10)
+		step := t.addStep(message.Height, history.StepFinalize)
+		step.Incarnation, step.Detail = message.Incarnation, strconv.FormatUint(position[2], 10)
 	}
 	if t.secret == nil {
 		return
@@ -175,6 +176,6 @@ func (t *tracer) traceMessage(message *wire.Message) {
 	// The driver reports a message that cannot be encoded.
 	if encoded, _ := proto.Marshal(message); bytes.Contains(encoded, t.secret) {
 		t.secret = nil
-		t.addStep(t.secretHeight, history.StepRelease)
+		t.addStep(t.secretHeight, history.StepRelease).Incarnation = message.Incarnation
 	}
 }

@@ -129,6 +129,8 @@ type Step struct {
 	Height uint64 `json:"height"`
 	Kind   string `json:"kind"`
 	Detail string `json:"detail,omitempty"`
+	// Incarnation is set for StepFinalize and StepRelease.
+	Incarnation uint64 `json:"incarnation,omitempty"`
 	// Received, at a freeze, holds the members whose entries had reached the validator, from them or from an honest node.
 	Received chain.Bitmap `json:"received,omitempty"`
 }
