@@ -85,12 +85,14 @@ func (a *unconfirmedAdvance) scheduleRechecks() {
 	})
 }
 
-// compareHandovers raises the fork alarm if retired keys have misled the client since a.from.
+// compareHandovers compares the terms from a.from to the current checkpoint with those of the endpoint.
 func (a *unconfirmedAdvance) compareHandovers(ctx context.Context) error {
-	return a.source.verifier.RecheckHandovers(ctx, unsharedSource{a.source}, a.from)
+	verifier := a.source.verifier
+	return verifier.CompareHandovers(ctx, unsharedSource{a.source}, &trust.Advance{From: a.from, To: verifier.GetCheckpoint()})
 }
 
-// recordAnswer takes the result of compareHandovers. After a handover that the checkpoint lacks, it reads the endpoint's latest round.
+// recordAnswer takes the result of compareHandovers. After a handover that the checkpoint lacks, it reads the endpoint's latest round,
+// which raises the fork alarm if retired keys have misled the client.
 func (a *unconfirmedAdvance) recordAnswer(ctx context.Context, err error) {
 	c, e := a.source.client, a.source.Client
 	if errors.Is(err, trust.ErrRetired) {

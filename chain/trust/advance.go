@@ -13,8 +13,6 @@ type Advance struct {
 	From, To *Checkpoint
 	// handovers begin the terms that To adds.
 	handovers []*chain.CertifiedHeader
-	// isComplete is set if To has become the checkpoint.
-	isComplete bool
 }
 
 // dropsPendingChange reports whether a committee that was about to retire has not handed over to the approved successor.
@@ -71,12 +69,6 @@ func (v *Verifier) CompareHandovers(ctx context.Context, source Source, advance 
 	}
 }
 
-// RecheckHandovers is CompareHandovers for the advance from an earlier checkpoint to the current one.
-// Its answers are already in use, so a handover that contradicts it raises the fork alarm.
-func (v *Verifier) RecheckHandovers(ctx context.Context, source Source, from *Checkpoint) error {
-	return v.CompareHandovers(ctx, source, &Advance{From: from, To: v.GetCheckpoint(), isComplete: true})
-}
-
 // reportOtherHandover returns the error of CompareHandovers for an unverified handover of a committee, which advance lacks.
 func (v *Verifier) reportOtherHandover(
 	ctx context.Context, source Source, advance *Advance, committeeHash chain.Hash, handover *chain.CertifiedHeader,
@@ -87,10 +79,7 @@ func (v *Verifier) reportOtherHandover(
 	if err := v.VerifyCertificate(ctx, source, handover); err != nil {
 		return err
 	}
-	last := &advance.To.Header
-	isFork := advance.isComplete && !handover.Supersedes(last) && !last.Supersedes(&handover.Header) &&
-		chain.CheckSameChain(last, &handover.Header) != nil
-	if next := last.NextCommitteeHash; !isFork && (committeeHash == next || handover.NextCommitteeHash == next) {
+	if last := &advance.To.Header; committeeHash == last.NextCommitteeHash || handover.NextCommitteeHash == last.NextCommitteeHash {
 		return fmt.Errorf("round %d: %w in round %d, as another endpoint shows", last.Round, ErrRetired, handover.Round)
 	}
 	trusted := advance.To.GetCertifiedHeader()

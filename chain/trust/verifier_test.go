@@ -181,11 +181,13 @@ func TestFreshCheckpointNeedsNoCrossCheck(t *testing.T) {
 	require.NoError(t, later.verifyHeaders(newVerifier(t, newChain(2), 9), later.getLatest()))
 }
 
-func TestLateHandoverRaisesTheAlarmOnlyIfItContradictsTheCheckpoint(t *testing.T) {
-	honest := newChain(2).handOver(4)
-	for accepted, expectedErr := range map[*testChain]error{newBranch(2, 12): trust.ErrFork, newChain(2): trust.ErrRetired} {
-		verifier := newVerifier(t, accepted, 100)
-		require.ErrorIs(t, verifier.RecheckHandovers(t.Context(), honest, trust.NewGenesisCheckpoint(honest.Tip.Genesis)), expectedErr)
+// The honest source has no proof in the forged tree, so the handover itself must suffice.
+func TestHandoverBeforeAForgedCheckpointRaisesTheAlarm(t *testing.T) {
+	for _, roundCount := range []int{1, 10} {
+		honest := newChain(2).handOver(4).addRounds(roundCount, chaintest.Options{})
+		var fork *trust.ForkError
+		require.ErrorAs(t, honest.verifyHeaders(newVerifier(t, newBranch(2, 12), 100), honest.getLatest()), &fork)
+		require.Equal(t, *honest.headers[7], fork.Conflicting)
 	}
 }
 
