@@ -1,8 +1,8 @@
 # CL120: A subscription accepted a retired committee's certificate alone
 
-- **State:** partly fixed. If neither the checkpoint nor any endpoint shows the retirement, the forged rounds still pass.
+- **State:** fixed beside an honest endpoint. The rest is an assumption: if no endpoint shows the retirement, the answers are those of a network that halted before it.
 - **Found by:** a tester of the clients (a model)
-- **Test:** `TestStaleCheckpointHidesNoRetirement` (`client`); "a stale checkpoint hides no retirement ..." (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownRetiredKeysForgeHistoryIfNoEndpointShowsTheHandover`
+- **Test:** `TestRetiredKeysCannotForgeTheLatestPriceBesideAnHonestEndpoint`, `TestStaleCheckpointHidesNoRetirement`, `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`); `sdk/typescript/test/retired-keys.test.ts`
 
 **Symptom.** Beside an honest, current endpoint, `oracle watch --from` and both SDKs delivered rounds that retired keys had forged, at 50,000 instead of 100,000.
 
@@ -13,3 +13,7 @@
 **What remains.** With the forging endpoint alone, the answers are those of a network that halted before the handover, whose history must stay readable. The checkpoint's expiry bounds this.
 
 **Cost.** One read of the latest round before such a subscription, at most once a minute.
+
+## With history proofs
+
+The text above describes 9cdf2d5. A stale checkpoint advances only after the other endpoints were asked for its handovers. That also closes the forged latest price, which a model-made review found. The proposal for history proofs confirmed the argument under "What remains". See [the Go SDK on history proofs](go-sdk-layers.md).

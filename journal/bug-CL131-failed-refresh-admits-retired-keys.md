@@ -1,8 +1,8 @@
 # CL131: After a failed refresh, retired keys forged past rounds
 
-- **State:** partly fixed. After a slow refresh, a read waits only until `HedgeDelay` after the start of the next one, so forged rounds can pass until a hung request has timed out and a new one has shown the handover.
+- **State:** fixed, under the assumption of [CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md).
 - **Found by:** a tester of the clients (a model)
-- **Test:** `TestUnansweredRefreshIsRepeated`, `TestStaleAnswerDoesNotDelayTheNextRefresh` (`client`); "an unanswered refresh is repeated", "a stale answer does not delay ..." (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownHungRefreshOutlastsAnOutage`
+- **Test:** `TestHonestEndpointExposesRetiredKeysAfterItsOutage`, `TestOutageOfEveryEndpointAdmitsNoRetiredKeysAfterwards`, `TestRetiredKeysDoNotKeepAClientAfterAnOutageOfTheHonestEndpoint` (`client`); `sdk/typescript/test/retired-keys.test.ts`
 
 **Symptom.** 6 s after an outage of the client's link, `GetPriceAt` returned a forged 50,000 beside an honest, current endpoint.
 
@@ -17,3 +17,7 @@ The Go test then failed in some runs: the wait for the honest endpoint's branch 
 **What remains.** The read whose own refresh has failed, or is still running after that wait, continues (CL120). A full wait would cost each read a timeout in a halt beside a hung endpoint, which is CL133. If every endpoint answers with a stale round, the interval is still a minute (KE18).
 
 **Cost.** All of it arises only with a stale checkpoint. While reads of the latest round time out on every endpoint, each read of history first waits for that timeout, and one with a shorter deadline fails. Beside one failed or lagging endpoint, each read of history adds a read of the latest round, whose failures reach `OnEndpointError`. Beside a hung one, reads wait up to `HedgeDelay` once per `RequestTimeout`.
+
+## With history proofs
+
+The text above describes 9cdf2d5. In Go, an endpoint that missed a cross-check is asked every second, and with a new request before a stale checkpoint proves history. A forged chain that is fresh is therefore exposed about a second after the outage, and a stale one at once. The process must still be running then. See [the Go SDK on history proofs](go-sdk-layers.md).

@@ -1,8 +1,8 @@
 # CL206: A faulty endpoint's postponed checks stalled history at an honest one
 
-- **State:** partly fixed. Hundreds of open checks still delay the first read of history at a distant endpoint by more than a timeout.
+- **State:** fixed.
 - **Found by:** a tester of the clients (a model)
-- **Test:** `TestManyPostponedChecksDoNotStallHistory` (`client`); "a read of history sends its postponed checks concurrently" (`sdk/typescript/test/required-checks.test.ts`); expected failure: `TestKnownHundredsOfPostponedChecksDelayHistory`
+- **Test:** `TestPendingChecksOfEarlierReleasesAreIgnored`, `TestPastRoundNeedsOneProofHoweverOldItIs` (`client`); `sdk/typescript/test/history-proofs.test.ts`
 
 **Symptom.** After 80 polls of an endpoint that refused stored rounds, one read took 17 s (TypeScript: 13 s) at a gateway 200 ms away, since the fix of CL130.
 
@@ -11,3 +11,7 @@
 **Fix.** Reads share one pass with 16 concurrent requests in Go, and 10 in TypeScript.
 
 **Cost.** The first read still waits for every check. By extrapolation, the maximum of 1,024 takes 13 s in Go and 21 s in TypeScript at that distance.
+
+## With history proofs
+
+The text above describes 9cdf2d5. No check is postponed, so a read of history waits only for its own proof. See [the Go SDK on history proofs](go-sdk-layers.md).

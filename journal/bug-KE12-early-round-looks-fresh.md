@@ -1,14 +1,14 @@
 # KE12: A round that was certified early later looked fresh to the SDKs
 
-- **State:** partly fixed. A client and a node that both first see such a round at its date still take its old prices for fresh.
+- **State:** fixed for a reader or node that sees the round early. The rest is an assumption: the bytes equal those of a round that was certified on time.
 - **Found by:** an earlier review (a model)
-- **Test:** `TestRoundThatWasVerifiedEarlyIsStaleAtItsSampleTime`, `TestKnownEarlyRoundIsFreshForANewClient` (`client`); "a round that was verified an hour early ..." (`sdk/typescript/test/freshness.test.ts`)
+- **Test:** `TestRoundThatWasVerifiedEarlyIsStaleAtItsSampleTime`, `TestEarlyRoundIsFreshForANewClientOnlyAtItsDate` (`client`); "a round that was verified an hour early ..." (`sdk/typescript/test/freshness.test.ts`)
 
 **Symptom.** A quorum whose clocks are an hour ahead publishes a round. An hour later its prices passed as fresh.
 
 **Cause.** The age came only from certified times.
 
-**Fix.** Both SDKs keep the time at which they first verified a round in the future, and count its age from then. Go saves it in `FILE.pending`, and TypeScript in the exported checkpoint. KP2 has the node's side: it refuses that round as a latest value, which also protects a new client.
+**Fix.** Both SDKs keep the time at which they first verified a round in the future, and count its age from then. Both save it in the checkpoint. KP2 has the node's side: it refuses that round as a latest value, which also protects a new client.
 
 **What remains.** "Certified an hour early" and "certified on time" have the same bytes, because every clock that signs is wrong in the first case. A client that first sees the round at its date, from a node that did so too or lies, cannot tell them apart. The same holds for reads by time. I checked this argument of the triage, and found no way around it.
 

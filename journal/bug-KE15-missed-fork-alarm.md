@@ -1,8 +1,8 @@
 # KE15: Both SDKs could miss or forget a fork alarm
 
-- **State:** partly fixed. After a real fork, an endpoint can still serve the other branch's price if it lies, lacks the checkpoint's round, or neither attaches that round nor answers the request for it.
+- **State:** fixed, from the first round of format 2 on. A fork after the checkpoint stays invisible until the client sees both branches.
 - **Found by:** an earlier review (a model)
-- **Test:** `TestPostponedBranchCheckSurvivesARestart`, `TestRefusedBranchCheckDoesNotBlockLaterOnes`, `TestCheckpointOfAConcurrentReadGetsABranchCheck`, `TestForkIsSavedIfNoFileCanBeCreated`, `TestNodeOfAnotherBranchThatRefusesTheCheckServesNoPrice`, `TestHistoryReadThatSkipsAheadNeedsItsBranchCheck`, `TestViewThatFailsOverToAnotherBranchReturnsNoneOfItsRounds`, `TestNodeOfAnotherBranchServesNoRoundBeforeTheCheckpoint`, `TestLoadBalancerHidesNoBranchOfARoundAfterTheCheckpoint` (`client`); `TestAnswerThatSkipsMinRoundCarriesItsHeader` (`internal/api`); "an exported checkpoint keeps a branch check ..." (`sdk/typescript/test/forks.test.ts`); expected failures: `TestKnownEndpointHidesItsBranch` (`client`), "known: an endpoint without Oracle-Min-Round ..." (`sdk/typescript/test/hidden-branches.test.ts`)
+- **Test:** `TestOtherBranchServesNoPriceWithoutItsProof`, `TestAttachedProofExposesABranchWhoseHistoryFails`, `TestSlowProofPrecedesTheAnswer`, `TestForkIsSavedIfNoFileCanBeCreated` (`client`); `sdk/typescript/test/forks.test.ts`
 
 **Causes and fixes.**
 - Postponed checks died with the process. Go writes them to `FILE.pending` before a newer checkpoint, and TypeScript exports them. The next process waits briefly for their answers.
@@ -18,3 +18,7 @@
 **What remains, and why.** An honest, current node that started at a later checkpoint can show nothing between the client's checkpoint and its own. A node of the other branch can send exactly such answers. Isolation requires the price from the first, so no client can refuse the second. Fetching every header in between does not help, because a liar claims to lack them. The same holds for a node that is too slow to attach the round or of an earlier release, while it refuses or delays the request; there the alarm follows with the answer. Refusing that node would let its history load stop the latest price. Rounds before the checkpoint still pass from an endpoint that is behind or has changed branches, and in a subscription after its first round. CL70 has the failed attempt for those.
 
 **Cost.** One request before the first past round from an endpoint, whose refusal fails that attempt. `VerifyRoundJSON` needs an endpoint unless the round is next to the checkpoint. 16 KiB beside each checkpoint. After 1,024 unanswered checks, reads that skip ahead fail until one is answered. The previous release refuses a TypeScript checkpoint while it has `pending`. A latest value that skips `min_round` has about 1 KB more, and waits up to 100 ms for one read of the node's disk. The tests of the separate request now use a node without the field, and are otherwise unchanged.
+
+## With history proofs
+
+The text above describes 9cdf2d5. The checkpoint advances only with a proof of descent. An endpoint that lies about it, refuses it or lacks it serves no price. See [the Go SDK on history proofs](go-sdk-layers.md).

@@ -1,8 +1,8 @@
 # KE18: Retired keys answered reads by time beyond their term, and forged rounds of it
 
-- **State:** partly fixed. Leaked keys of a retired quorum can still forge an offline bundle of their own term, and past rounds while neither the checkpoint nor any endpoint shows their retirement ([CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md)).
+- **State:** fixed, from the first round of format 2 on. An auditor or client whose root precedes the retirement depends on the assumption of [CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md).
 - **Found by:** an earlier review (a model)
-- **Test:** `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm`, `TestRetiredKeysCannotForgeHistoryOfTheirTerm`, `TestHashLinksOfManyPagesSurviveTimeoutsAndAreFetchedOnce` (`client`); "retired keys cannot ..." (`sdk/typescript/test/forks.test.ts`, `hash-links.test.ts`); expected failure: `TestKnownRetiredKeysForgeAnOfflineBundle`
+- **Test:** `TestRetiredKeysCannotForgeABundle`, `TestRetiredKeysCannotForgeHistoryOfTheirTerm`, `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm` (`client`); `sdk/typescript/test/retired-keys.test.ts`
 
 **Symptom.** Leaked keys of a retired quorum could answer for the first 75 s of the next term, and for any round of their own.
 
@@ -18,3 +18,7 @@ Both SDKs link a retired term's round to the first round of the current committe
 
 **Cost.** The first read of a round 28,800 rounds (10 days) before the current term, at 4 x 400 on loopback and a loaded machine, took 50 MB, 4 to 6 s in Go and 6 to 10 s in TypeScript. Before, the command took 8 KB and 0.03 s. By extrapolation, a year takes 1.8 GB and 2 to 6 minutes, in each run of a command, and from each endpoint that a hedged read asks. That includes the last price of a delisted pair. `TrustExpiredCheckpoint` omits the check, for trusted endpoints.
 An endpoint with a damaged round in between, or without a round of the current term, cannot serve the earlier terms to an SDK. A read by time rejects a round from before 0fe89c5 whose timestamp reaches into the next term.
+
+## With history proofs
+
+The text above describes 9cdf2d5. A past round needs a proof under the checkpoint. A bundle carries one under a later header, and needs another from an endpoint once that header's committee has retired. See [the Go SDK on history proofs](go-sdk-layers.md).

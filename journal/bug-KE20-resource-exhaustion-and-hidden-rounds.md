@@ -1,8 +1,8 @@
 # KE20: resource exhaustion, and endpoints that hide rounds
 
-- **State:** partly fixed. If every endpoint hides newer rounds, an older one passes as the latest until it is stale.
+- **State:** fixed, but for an assumption: if every endpoint hides newer rounds, an older one passes as the latest until it is stale.
 - **Found by:** a reviewer of the clients and nodes (a model)
-- **Test:** `TestOneAddressCannotTakeAllConnectionsOrSubscribers` (`internal/api`), `TestLatestReadAsksOtherEndpointsForAnOverdueRound`, and the expected failure `TestKnownOnlyEndpointHidesNewRounds` (`client`)
+- **Test:** `TestOneAddressCannotTakeAllConnectionsOrSubscribers` (`internal/api`), `TestLatestReadAsksOtherEndpointsForAnOverdueRound`, and `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`)
 
 **Symptom.** While one address held a validator's 256 API connections or its 64 subscribers, a second address got status 503.
 

@@ -1,8 +1,8 @@
 # KE25: smaller status errors
 
-- **State:** partly fixed. A snapshot can call a delisted pair unlisted if the list of pairs is late or omits it, or in a TypeScript view or subscription of all pairs.
+- **State:** fixed for delistings in format 2. For one in format 1, a snapshot says "not listed", which is true, until its client has loaded the old committees.
 - **Found by:** reviewers of the clients and nodes (models)
-- **Test:** `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`, `TestFirstSnapshotKnowsTheDelistingsBeforeTheCheckpoint` (`client`), "a first whole round knows ..." (`sdk/typescript/test/delistings.test.ts`), `TestReadOfALostCommitteeStartsTheRepairOfItsHandover`, `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`); expected failures: `TestKnownSnapshotCallsADelistedPairUnknownWhileTheListOfPairsHangs` (`client`), "known: a subscription to all pairs ..."
+- **Test:** `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestDelistingsNeedNoListOfPairs`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`, `TestFirstSnapshotKnowsTheDelistingsBeforeTheCheckpoint` (`client`), "a first whole round knows ..." (`sdk/typescript/test/delistings.test.ts`), `TestReadOfALostCommitteeStartsTheRepairOfItsHandover`, `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`)
 
 Fixed: a read that begins after a halt no longer shares an earlier, stale answer, which costs a joined read a second request during a halt. A Go view learns earlier delistings. A gateway that started at a checkpoint indexes the committees that it backfills (SE11).
 
@@ -22,3 +22,7 @@ These break no promise, and have no test. The systemd units have never run under
 
 `OraclePairsUnpriced` fired falsely in a gateway's first weekend and on holidays, because a closed market and failed sources certified the same `no_price`. Format 2 certifies the reason,
 which `oracle_pair_no_price` has as a label, so the alert no longer guesses from a week of metrics (the last case of `deploy/alerts_test.yml`).
+
+## SDKs, with history proofs
+
+A committee lists its former pairs, so neither SDK asks an endpoint for the list of pairs. The two open cases of snapshots above are closed for format 2.

@@ -1,8 +1,8 @@
 # KP11: Leaked keys of a recently retired quorum raise the fork alarm
 
-- **State:** no fix possible. For 14 days, leaked keys of a retired quorum can stop a client or gateway with a fork alarm.
+- **State:** narrowed, and otherwise an assumption. Keys that an SDK's checkpoint shows as retired raise no alarm. Leaked keys can still stop a client with an older checkpoint, or a node, for 14 days.
 - **Found by:** an earlier review (a model)
-- **Test:** `TestKnownRecentlyRetiredKeysRaiseAForkAlarm` (`client`)
+- **Test:** `TestRecentlyRetiredKeysRaiseNoAlarm`, `TestTwoSuccessorsOfOneCommitteeRaiseTheAlarm` (`client`)
 
 **Symptom.** Within 14 days of their retirement, a quorum's keys certify a second branch. A client or gateway that sees it stops. KE18 covers their forged history.
 
@@ -25,3 +25,8 @@ its honest upstreams, A's leaked keys fed it B on schedule, and X is genuine. It
 (`TestSecondHandoverOfARetiredCommitteeStopsLatestValuesOnEitherBranch`, `internal/gateway`).
 
 The indistinguishable run is a forged one, not a healthy one. So this needs the assumption that a quorum of each committee keeps its keys secret for 14 days after its term. Nobody but its author, a model, has checked this section.
+
+## SDKs, with history proofs
+
+The two executions still have the same bytes, so the SDKs only chose the other outcome. A branch of keys that the checkpoint shows as retired is refused without an alarm.
+The client keeps the branch that its current committee extends, and returns nothing of the other. It misses a real fork of a retired committee, which the nodes still report.

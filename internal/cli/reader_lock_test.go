@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/client"
@@ -42,10 +43,11 @@ func TestCommandsCheckTheAgeAfterABoundedCheckpointWrite(t *testing.T) {
 
 func TestCommandCompletesASlowCheckpointWriteAfterItsOutput(t *testing.T) {
 	f, path := newReaderFixture(t, time.Now()), filepath.Join(t.TempDir(), "checkpoint.json")
-	// The write reads this file first, and blocks until the pipe has a writer.
-	require.NoError(t, syscall.Mkfifo(path+".pending", 0o600))
+	// The write opens this file first, and blocks until the pipe has a writer.
+	require.NoError(t, syscall.Mkfifo(path+".lock", 0o600))
 	err := f.runWithOutput(t.Context(), "price BTC-USD --checkpoint "+path, func(data []byte) (int, error) {
-		time.AfterFunc(100*time.Millisecond, func() { _ = os.WriteFile(path+".pending", []byte(`{"format_version":1}`), 0o600) })
+		assert.NoFileExists(t, path)
+		time.AfterFunc(100*time.Millisecond, func() { assert.NoError(t, os.WriteFile(path+".lock", nil, 0o600)) })
 		return len(data), nil
 	})
 	require.NoError(t, err)
