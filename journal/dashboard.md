@@ -59,3 +59,18 @@ The label of a round hid its milliseconds, so entering it opened the round befor
 would then disagree with `oracle price --at`. The label has the milliseconds instead.
 
 Outdated values were dimmed by opacity, to 2.7:1. They now take the muted text color, and a test composites and measures every visible text in both color schemes.
+
+## Format 2
+
+The binary frames now carry coded bounds. The page has no build step, so it decodes them itself (`codes.js`), and a test compares all 256 codes with decimal arithmetic.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When `no_price` is an alert | Always. A healthy devnet has 4 to 6 of 400 pairs too uncertain, so the badge never said "Live", and every weekend would be red | If an open market lacks an estimate or a bound, or over a tenth of all pairs lack a firm price. The tile counts every reason |
+| Spare weight beside an unpriced pair | The weight 0 of that pair, which hid every other margin ([DB1](bug-DB1-unpriced-pair-hides-the-risk.md)) | The weakest firm price. If there is none, the alert uses the counted and connected weight |
+| The chart's band | `low` to `high`, which was under 1 bps beside a price 68 bps off | The bounds. A missing one reaches the edge of the chart |
+| The truncation alert | As long as the node has an orphan, which is forever. For a day after the newest restart, which any later restart renews | For a day after the first restart that follows the last orphan, at the cost of one request |
+
+**Mistakes.** A truncation first discarded every cached round but the latest, which then entered the new chart as its last point. The test that steps back through the chart found it.
+A shorter chart made the tap test fail: the redraw on `pointermove` had always replaced the shape under the finger, which cancels the click. The old test had tapped between two gridlines.
+The first readout repeated both bounds, wrapped in some rounds, and moved the chart. That showed only in a screenshot.

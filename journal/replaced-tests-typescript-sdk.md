@@ -19,4 +19,7 @@ These expectations or inputs changed:
 - "a short page is returned ..." lets its refusing endpoint serve proofs, since a page without one is refused.
 - "a stale last price needs no answer of a second endpoint" starts from a current checkpoint, since a stale one asks every endpoint.
 - Oversized bodies exceed the new limit of 6 MiB, which a round of 16,384 pairs with bounds needs.
+- "Enter in the search opens the exact match, or else the first" expected STETH-USD for `eth`, which was the bug. "an exact symbol ranks first ..." replaces it.
+- The dashboard's tests of a moving order sort by bounds, because a phone no longer shows the spread. Its mock network has format 2; the vectors and `live/upgrade` cover format 1.
+- "the bounds of the vectors have their codes" expects code 255 for a bound outside the range of prices, as an encoder must give.
 - The mock node returns all consecutive handovers in one page, as a real one does. One test keeps two pages.

@@ -1,6 +1,5 @@
-// Counts the requests, response bytes and time of single reads of a long history. From the repository's root:
-//   go test ./client -run CostOf -v -reader "npm run --silent --prefix $PWD/sdk/typescript bench:costs"
-// That test serves the history, and describes it in the ORACLE_* variables.
+// Counts the requests, response bytes and time of single reads, and fails if one exceeds its limits.
+// `npm run test:costs` runs it inside a Go test, which serves a long history and describes it in the ORACLE_* variables.
 import assert from "node:assert/strict";
 import { randomInt } from "node:crypto";
 import { readFile } from "node:fs/promises";
@@ -70,13 +69,15 @@ for (const [name, pair] of Object.entries({
   };
 }
 
-// A new client also loads the current committee, once. A running one has read a latest price.
+// Each sample has a new client. Its checkpoint is one round behind, and it has the exported committee or loads it.
+const creator = new OracleClient(options);
+await creator.getPrice("BTC-USD");
+const committees = { "with committee": creator.exportCommittee(), "without committee": undefined };
 for (const [name, { selectPath, read }] of Object.entries(reads)) {
-  for (const state of ["running", "new"]) {
+  for (const [state, committee] of Object.entries(committees)) {
     const samples: (typeof totals & { ms: number })[] = [];
     while (samples.length < SAMPLE_COUNT) {
-      const client = new OracleClient(options);
-      if (state === "running") await client.getPrice("BTC-USD");
+      const client = new OracleClient({ ...options, committee });
       const expected = await fetchPrice(selectPath());
       Object.assign(totals, { requests: 0, bytes: 0 });
       const startMs = performance.now();
@@ -87,8 +88,8 @@ for (const [name, { selectPath, read }] of Object.entries(reads)) {
     const sortValues = (unit: "requests" | "bytes" | "ms") => Float64Array.from(samples, (sample) => sample[unit]).sort();
     const [requestCount = NaN, byteCount = NaN] = [sortValues("requests").at(-1), sortValues("bytes").at(-1)];
     const medianMs = String(sortValues("ms")[SAMPLE_COUNT >> 1]);
-    console.log(`${name}, ${state} client: at most ${requestCount} requests and ${byteCount} bytes, median ${medianMs} ms`);
-    if (state === "running" && name !== UNINDEXED_READ)
+    console.log(`${name}, ${state}: at most ${requestCount} requests and ${byteCount} bytes, median ${medianMs} ms`);
+    if (committee !== undefined && name !== UNINDEXED_READ)
       assert.ok(requestCount <= MAX_REQUEST_COUNT && byteCount <= MAX_BYTE_COUNT, `${name} exceeds its limits`);
   }
 }

@@ -1,8 +1,10 @@
+import { stringify } from "lossless-json";
 import { type Average, type AverageInput, computeAverage, GapError } from "./chain/average.js";
+import { Committee } from "./chain/committee.js";
 import { Genesis } from "./chain/genesis.js";
 import { parseFile } from "./chain/json.js";
 import type { Rate } from "./chain/rate.js";
-import { checkpointSchema, MAX_RANGE_ROUNDS, MAX_ROUND, parsePair } from "./chain/schema.js";
+import { checkpointSchema, committeeSchema, MAX_RANGE_ROUNDS, MAX_ROUND, parsePair } from "./chain/schema.js";
 import { findLastPricedRound } from "./failover/last-price.js";
 import type { PairListing } from "./failover/listings.js";
 import { readAverageInputs, readRoundAtTime } from "./failover/ranges.js";
@@ -42,6 +44,8 @@ function createTrustState(options: ClientOptions): TrustState {
     onTruncation: options.onTruncation,
   });
   trust.checkUsable();
+  const committee = options.committee && new Committee(parseFile(committeeSchema, options.committee, "committee"));
+  if (committee && committee.hash === trust.newestHeader.committee_hash) trust.committees.set(committee.hash, committee);
   // The network ID covers the keys, and both options name the ID of a genesis file that was verified before.
   if (options.networkId === undefined && checkpoint === undefined) genesis.committee.verifyKeys();
   return trust;
@@ -79,6 +83,12 @@ export class OracleClient {
   /** Returns the newest verified header and the verified handovers as JSON, for `ClientOptions.checkpoint`. */
   exportCheckpoint(): string {
     return JSON.stringify(this.#verifier.trust.getCheckpoint());
+  }
+
+  /** Returns the committee of the checkpoint as JSON, for `ClientOptions.committee`, or undefined if no read has loaded it. */
+  exportCommittee(): string | undefined {
+    const { committees, newestHeader } = this.#verifier.trust;
+    return stringify(committees.get(newestHeader.committee_hash)?.document);
   }
 
   /** Throws the ForkError that has stopped the client, if any. No program needs it: each read proves its answer before it returns. */

@@ -14,6 +14,8 @@ export interface ClientOptions {
   endpoints: readonly string[];
   /** The text that `exportCheckpoint` returned, or that of a checkpoint file of the Go SDK. */
   checkpoint?: string | undefined;
+  /** The text that `exportCommittee` returned. It saves the first read its largest request, and is ignored unless it is current. */
+  committee?: string | undefined;
   /** The age limit of the root of trust: the newest verified round, or else the genesis file. Default: 14 days. */
   maxCheckpointAgeMs?: number;
   /** Lifts that limit, so that the keys of retired members can mislead the client. Use it only with nodes that you run. */

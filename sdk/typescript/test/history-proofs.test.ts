@@ -19,6 +19,28 @@ const timeout = 50_000;
 const longChain = [...validChain, ...extendChain(round8, thirdCommittee, chain.listRounds(9, 300))];
 const withoutProofs = (): MockOptions => ({ ...refuseRequests(/history/), omitsProofs: true });
 
+test("an exported committee saves its request, and that of another term is ignored", async (context) => {
+  const mock = recordRequests();
+  const urls = [await startMockNode(context, validChain, mock)];
+  const { client } = createClient(urls);
+  assert.equal(client.exportCommittee(), undefined);
+  await client.getLatestRound();
+  const outdated = JSON.stringify(chain.secondCommittee.document);
+  for (const [committee, expectedCount] of [
+    [client.exportCommittee(), 1],
+    [outdated, 2],
+  ] as const) {
+    mock.requests.length = 0;
+    const resumed = createClient(urls, { checkpoint: client.exportCheckpoint(), committee }).client;
+    assert.equal((await resumed.getPriceAt("BTC-USD", 3)).value, "3");
+    assert.equal(mock.requests.length, expectedCount, mock.requests.join(" "));
+  }
+  assert.throws(() => createClient(urls, { committee: "{}" }), {
+    code: "unverifiable",
+    message: /^committee has an invalid field/,
+  });
+});
+
 test("a past price takes one request, and no certificate or committee of its term", async (context) => {
   const mock = recordRequests();
   const rounds = longChain.with(2, { ...round3, certificate: round1.certificate });

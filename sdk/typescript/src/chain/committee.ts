@@ -79,7 +79,7 @@ export class Committee {
   readonly totalWeight: bigint;
   readonly #pairIds: ReadonlyMap<string, number>;
 
-  constructor(document: CommitteeDocument) {
+  constructor(readonly document: CommitteeDocument) {
     const { members, pairs } = document;
     this.members = members;
     this.pairs = pairs;

@@ -72,7 +72,7 @@ const committeeFields = {
 export const committeeSchema = v.object({
   ...committeeFields,
   // parseResponse quotes a large one.
-  expiry_round: v.union([defineInteger(), v.pipe(v.string(), v.regex(/^\d{16,20}$/), v.toBigint(), uint64Schema)]),
+  expiry_round: v.union([defineInteger(), v.pipe(v.string(), v.regex(/^\d{16,20}$/), v.toBigint(), uint64Schema), uint64Schema]),
   members: defineMembers(v.object(memberFields)),
 });
 
