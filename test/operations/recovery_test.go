@@ -265,7 +265,7 @@ func TestAcceptedLossOfTheNewestRoundMakesItAnOrphan(t *testing.T) {
 	acceptDataLoss(members...)
 
 	gateway.waitForFullRound(n.genesis.Committee.Hash())
-	gateway.waitForMetric(fmt.Sprint("oracle_last_orphan_round ", lostRound))
+	gateway.waitForMetric(regexp.QuoteMeta(fmt.Sprint("oracle_last_orphan_round ", float64(lostRound))))
 	gateway.waitForMetric("oracle_forks 0")
 	gateway.waitForDoctorSuccess(fmt.Sprintf(`warn +restarts .*a restart has dropped .*round %d`, lostRound))
 	require.Contains(t, gateway.runBlock("Truncated history", 0), fmt.Sprintf(`"round":%d,`, lostRound))
