@@ -25,6 +25,7 @@ var mutatedPatterns = []string{
 	"internal/protocol/restart/*.go", "internal/protocol/blocksync/verification/*.go",
 	"chain/committee.go", "chain/evidence.go", "chain/fork.go", "chain/header.go", "chain/merkle.go", "chain/results.go", "chain/reveal.go",
 	"chain/round.go", "chain/seal.go", "chain/tip.go", "chain/transcript.go", "chain/verifier.go", "chain/vote.go",
+	"chain/build.go", "chain/handover.go", "chain/quantiles.go", "chain/restart.go", "chain/history.go",
 }
 
 func listFiles(patterns []string) (paths []string, err error) {
