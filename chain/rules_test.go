@@ -2,9 +2,12 @@ package chain_test
 
 import (
 	"bytes"
+	"errors"
+	"math/bits"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
@@ -136,6 +139,15 @@ func TestAbstentionNeitherSupportsNorDatesABound(t *testing.T) {
 		},
 	})
 	require.EqualValues(t, oldAge, round.Results[0].Bounds.Age)
+
+	// No estimate has bounds, so an abstention that counted as unbounded would be among their supporters.
+	round, _ = chaintest.NewBuilder(7, 1, genesisTimeMs).Extend(chaintest.Options{
+		Price: func(member, _ int) chain.Price { return map[bool]chain.Price{true: parsePrice("100")}[member > 0] },
+		Bounds: func(member, _ int) chain.Bounds {
+			return chain.Bounds{Lower: chain.Unbounded, Upper: chain.Unbounded, Age: map[bool]chain.Age{true: oldAge}[member > 3]}
+		},
+	})
+	require.EqualValues(t, oldAge, round.Results[0].Bounds.Age)
 }
 
 func TestBoundsOfARevealMustFitItsFormat(t *testing.T) {
@@ -212,4 +224,77 @@ func TestOneRoundOfFormat2GivesTheTipThatTheWholeChainGives(t *testing.T) {
 		child := tip.BuildRound(sealReveals(&tip, reveals), reveals)
 		require.Equal(t, round.Frontier.Append(round.Header.HistorySize(), child.Header.ParentLeaf()), child.Frontier)
 	}
+}
+
+func TestOnlyTheRoundsBetweenABaseAndItsRestartAreUnknown(t *testing.T) {
+	header := chain.Header{PreviousRound: 3, Incarnation: 5, Round: 7}
+	for round := range header.Round {
+		require.Equal(t, round == 4, header.IsUnknown(round), "round %d", round)
+		require.Equal(t, round < 5, header.Supersedes(&chain.Header{Round: round}), "round %d", round)
+	}
+}
+
+func TestRestartCertificateNeedsItsNetworkAndANumberAboveTheBase(t *testing.T) {
+	builder := chaintest.NewBuilder(4, 1, genesisTimeMs)
+	base, _ := builder.Extend(chaintest.Options{})
+	for incarnation, isValid := range map[uint64]bool{1: false, 2: true, chain.MaxRound: true, chain.MaxRound + 1: false} {
+		certificate := builder.Restart(incarnation)
+		err := base.Header.VerifyLink(base.Header.NetworkID, builder.Tip.Committee, &certificate)
+		require.Equal(t, isValid, err == nil, "restart %d", incarnation)
+		require.ErrorContains(t, base.Header.VerifyLink(chain.Hash{1}, builder.Tip.Committee, &certificate), "network_id")
+	}
+}
+
+func TestHistoryRejectsIndexesAndSizesOutOfRange(t *testing.T) {
+	require.False(t, make(chain.Frontier, bits.OnesCount64(chain.MaxRound)).Fits(chain.MaxRound))
+	for _, test := range [][2]uint64{{chain.MaxRound, 0}, {3, 3}} {
+		size, index := test[0], test[1]
+		_, err := chain.ProveHistory(size, index, nil)
+		require.ErrorContains(t, err, "has no index")
+		header := chain.Header{FormatVersion: chain.FormatVersion, Height: 2 * (size + 1)}
+		require.ErrorContains(t, header.VerifyLeaf(index, chain.HistoryProof{}), "has no history leaf")
+	}
+	header := chain.Header{FormatVersion: chain.Format1, Height: 8}
+	require.ErrorContains(t, header.VerifyLeaf(0, chain.HistoryProof{}), "has no history leaf")
+	for _, height := range []uint64{0, 3} {
+		_, err := header.VerifyAncestor(&chain.Header{Height: height}, chain.HistoryProof{})
+		require.ErrorContains(t, err, "no published header")
+	}
+}
+
+func TestHistoryProofReportsEachFailedRead(t *testing.T) {
+	errUnreadable := errors.New("unreadable")
+	for failedCall := range 2 {
+		callCount := 0
+		_, err := chain.ProveHistory(2, 0, tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
+			if callCount++; callCount-1 == failedCall {
+				return nil, errUnreadable
+			}
+			return make([]tlog.Hash, len(indexes)), nil
+		}))
+		require.ErrorIs(t, err, errUnreadable)
+	}
+}
+
+func TestWindowMustFitItsHistory(t *testing.T) {
+	window := chain.HistoryWindow{Frontier: chain.Frontier{{1}}, Leaves: []chain.Hash{{2}}}
+	require.Equal(t, window.Frontier.Append(2, chain.Hash{2}).Root(), must(window.Root(3)))
+	_, err := window.Prove(3, 1)
+	require.ErrorContains(t, err, "starts at leaf 2")
+	_, err = window.Root(4)
+	require.ErrorContains(t, err, "cannot end")
+	_, err = window.Prove(4, 3)
+	require.ErrorContains(t, err, "cannot end")
+	_, err = (&chain.HistoryWindow{Leaves: make([]chain.Hash, chain.MaxWindowLeaves+1)}).Root(chain.MaxWindowLeaves + 1)
+	require.ErrorContains(t, err, "cannot end")
+}
+
+// The later header has the hash of the earlier one as a leaf, and another leaf before it.
+func TestAncestorMustHaveTheSameHistory(t *testing.T) {
+	rounds := chaintest.NewBuilder(4, 1, genesisTimeMs).ExtendWithoutTranscripts(3)
+	window := chain.HistoryWindow{Leaves: []chain.Hash{{1}, rounds[2].Header.ParentLeaf()}}
+	later := rounds[2].Header
+	later.HistoryRoot = must(window.Root(2))
+	_, err := later.VerifyAncestor(&rounds[1].Header, must(window.Prove(2, 1)))
+	require.ErrorIs(t, err, chain.ErrNotAncestor)
 }

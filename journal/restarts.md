@@ -80,4 +80,6 @@ Rollbacks keep it: `TestCorrectionBeforeTheFirstSignatureRaisesTheFence` shows a
 ## Exhaustive search
 
 The search of the base rule runs each honest member alone, through the real signing code and a power loss, and then combines any three outcomes whose votes allow the certificates that they saw.
-That avoids the product of their states. RESULTS
+That avoids the product of their states. With three views it takes 2.5 minutes on a loaded machine.
+It reports a lost round if the base rule counts a third instead of a quorum, if the complete block is no ballot, or if a restart's ballot is not logged.
+It does not cover the fence, unequal weights or the timers. After the last fix, 60,000 random seeds with 6,294 truncations violated no invariant. Nobody else has reviewed these rules yet.

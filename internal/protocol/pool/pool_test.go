@@ -228,10 +228,11 @@ func TestTipWithoutHistoryGivesNoPriceBlock(t *testing.T) {
 	require.Nil(t, pool.FindTranscript(&f.round.Header))
 }
 
-func TestDescriptionSuppliesItsAttachedReveals(t *testing.T) {
+func TestIncompleteDescriptionStillSuppliesItsAttachedReveals(t *testing.T) {
 	f := newFixture(chaintest.Options{})
-	holder := NewRevealPool(f.tip, f.Seal)
+	holder, pool := NewRevealPool(f.tip, f.Seal), NewRevealPool(f.tip, f.Seal)
 	f.addEntries(t, holder, 0, 1, 2, 3, 4, 5, 6)
-	description := holder.BuildAll().Describe(func(*Entry) bool { return true })
-	require.NotNil(t, NewRevealPool(f.tip, f.Seal).Resolve(&Candidate{Description: description}))
+	description := holder.BuildAll().Describe(func(entry *Entry) bool { return entry.Member < 2 })
+	require.Nil(t, pool.Resolve(&Candidate{Description: description}))
+	require.Equal(t, newBitmap(0, 1), pool.Members)
 }

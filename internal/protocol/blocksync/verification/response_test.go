@@ -162,3 +162,19 @@ func TestResponseWithOnlyStoredRoundsIsValidAndEmpty(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, result)
 }
+
+func TestResponseWithOnlyKnownRoundsAddsNone(t *testing.T) {
+	builder := chaintest.NewBuilder(4, 1, 1000)
+	round, _ := builder.Extend(chaintest.Options{})
+	result, err := newChain(builder).VerifyResponse(encodeRounds(round), round.Header.Height)
+	require.NoError(t, err)
+	require.Empty(t, result.Rounds)
+}
+
+func TestRepairResponseStartsAtTheRequestedHeightDespiteAJumpProof(t *testing.T) {
+	round, _ := chaintest.NewBuilder(4, 1, 1000).Extend(chaintest.Options{})
+	response := encodeRounds(round)
+	response.IsRepair, response.JumpProof = true, []byte{1}
+	_, err := DecodeResponse(response, round.Header.Height+2)
+	require.ErrorContains(t, err, "starts at height")
+}
