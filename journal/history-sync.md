@@ -26,6 +26,7 @@ The fork search runs before a truncation, so that a later restart hides no real 
 | Old transcripts arrived a minute late | Only a stream woke their backfill, and a truncation did not reset it. It now follows the store |
 | History leaves after an upgrade, and a base's certificate, arrived a minute late | Each task had found no work at the start. A new format, incarnation or committee now wakes them |
 | A validator served an older round as fresh | [HI2](bug-HI2-older-round-served-as-fresh.md), through an uncertified base |
+| In 6 of 40 runs, a client could not pass a handover at a gateway that had just jumped | The handovers were written after the round, and the API remembered their absence for 5 s. They now precede it, and 100 runs passed |
 | A validator stayed on a dropped branch | [HI8](bug-HI8-validator-lacks-the-base.md), still open |
 
 Random simulations last a few rounds, so none reached a jump of 128. The request now names its lowest target, and half of the seeds use 2. Of 5,881 such seeds, none with a jump

@@ -82,28 +82,7 @@ func (s *Syncer) StoreJump(jump *verification.Jump) error {
 			return err
 		}
 	}
-	if err := s.store.JumpTo(jump.Round, jump.Proof); err != nil {
-		return classifyWriteError(err)
-	}
-	s.root.ObserveTip()
 	defer s.workFound.Notify()
-	for index := range slices.Backward(jump.Handovers) {
-		if err := s.storeHandover(&jump.Handovers[index]); err != nil {
-			return classifyWriteError(err)
-		}
-	}
-	return nil
-}
-
-// storeHandover stores a handover whose two committees are stored.
-func (s *Syncer) storeHandover(handover *chain.CertifiedHeader) error {
-	previous, err := s.store.Committee(handover.CommitteeHash)
-	if err != nil {
-		return err
-	}
-	next, err := s.store.Committee(handover.NextCommitteeHash)
-	if err != nil {
-		return err
-	}
-	return s.store.PutHandover(handover, previous, next)
+	defer s.root.ObserveTip()
+	return classifyWriteError(s.store.JumpTo(jump.Round, jump.Proof, jump.Handovers...))
 }

@@ -46,11 +46,16 @@ func (f *fixture) signOwnAddress() chain.AddressRecord {
 // writeCheckpoint returns a new round, which the home's checkpoint names.
 func (f *fixture) writeCheckpoint() *chain.Round {
 	round, _ := f.builder.Extend(chaintest.Options{})
+	f.setCheckpoint(&round.Header)
+	return round
+}
+
+// setCheckpoint gives the home a checkpoint file for header, which is of the genesis committee.
+func (f *fixture) setCheckpoint(header *chain.Header) {
 	f.home.CheckpointFile = filepath.Join(f.home.Directory, "checkpoint.json")
 	terms := []trust.Term{{FirstRound: 1, CommitteeHash: f.home.Genesis.Committee.Hash()}}
-	checkpoint := trust.Checkpoint{FormatVersion: 1, Header: round.Header, Terms: terms}
+	checkpoint := trust.Checkpoint{FormatVersion: 1, Header: *header, Terms: terms}
 	require.NoError(f.t, jsonfile.Write(f.home.CheckpointFile, checkpoint, 0o600))
-	return round
 }
 
 func (f *fixture) answerBootstrapRequest(peer *testPeer, round *chain.Round) {

@@ -183,14 +183,18 @@ func (f *fixture) requireVotesAndOrphans(orphans []*chain.Round) {
 
 func TestValidatorOnADroppedBranchFollowsTheRestart(t *testing.T) {
 	t.Parallel()
-	absent, orphans, _ := startRestartedChain(t, 1)
-	runMembers(t, nil, absent)
-	absent.requireVotesAndOrphans(orphans)
+	// From round 11 on, the validator lacks the base, and fetches the chain from genesis.
+	for _, firstRound := range []int{1, 11} {
+		absent, orphans, _ := startRestartedChain(t, firstRound)
+		runMembers(t, nil, absent)
+		absent.requireVotesAndOrphans(orphans)
+	}
 }
 
-func TestKnownValidatorThatLacksTheBaseOfARestartNeedsARestore(t *testing.T) {
+func TestKnownValidatorWhoseCheckpointARestartHasDroppedNeedsARestore(t *testing.T) {
 	t.Parallel()
 	absent, orphans, url := startRestartedChain(t, 11)
+	absent.setCheckpoint(&orphans[0].Header)
 	logger := slog.New(slog.DiscardHandler)
 	stop := absent.runInBackground(Options{Logger: logger})
 	var violation error

@@ -105,7 +105,8 @@ func (s *Store) StartAt(round *chain.Round) error {
 // JumpTo makes a later round the newest one of a store that is not empty. The rounds in between are ErrMissing.
 // The caller has verified the round with its own certificate, and stored its ListCommitteeHashes. proof is untrusted,
 // and must show the store's newest header in the history of round. For another branch, the error wraps chain.ErrNotAncestor.
-func (s *Store) JumpTo(round *chain.Round, proof chain.HistoryProof) error {
+// handovers are the verified ones in between, whose committees are stored. No reader sees round without them.
+func (s *Store) JumpTo(round *chain.Round, proof chain.HistoryProof, handovers ...chain.CertifiedHeader) error {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
 	s.appendMutex.Lock()
@@ -117,6 +118,9 @@ func (s *Store) JumpTo(round *chain.Round, proof chain.HistoryProof) error {
 	_, err := header.VerifyAncestor(current.header, proof)
 	if err == nil && !round.IsCertified() {
 		err = chain.ErrUncertified
+	}
+	for index := 0; err == nil && index < len(handovers); index++ {
+		err = s.writeHandover(&handovers[index])
 	}
 	if err != nil {
 		return fmt.Errorf("jump from round %d to round %d: %w", current.header.Round, header.Round, err)

@@ -154,9 +154,14 @@ func (s *Store) PutHandover(handover *chain.CertifiedHeader, previous, next *cha
 	if err := s.PutCommittee(previous); err != nil {
 		return err
 	}
+	return s.writeHandover(handover)
+}
+
+// writeHandover durably stores a verified handover.
+func (s *Store) writeHandover(handover *chain.CertifiedHeader) error {
 	payload, err := json.Marshal(handover)
 	if err == nil {
-		err = s.files.writeSyncedFile(s.getHandoverPath(next.Hash()), payload)
+		err = s.files.writeSyncedFile(s.getHandoverPath(handover.NextCommitteeHash), payload)
 	}
 	if err != nil {
 		return fmt.Errorf("store the handover in round %d: %w", handover.Round, err)
@@ -164,7 +169,7 @@ func (s *Store) PutHandover(handover *chain.CertifiedHeader, previous, next *cha
 
 	s.handovers.mutex.Lock()
 	defer s.handovers.mutex.Unlock()
-	s.handovers.byNextCommittee[next.Hash()] = handover
+	s.handovers.byNextCommittee[handover.NextCommitteeHash] = handover
 	return nil
 }
 
