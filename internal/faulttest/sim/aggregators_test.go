@@ -114,8 +114,8 @@ func TestFaultyAggregatorsFailNoHonestLeader(t *testing.T) {
 	}
 }
 
-// Node 0 alone has the withheld certificate, and node 1 lacks it.
-func TestRestartDuringAWithheldCertificateLosesNoRound(t *testing.T) {
+// Node 0 alone has the withheld certificate, and node 1 lacks it. The quorum needs both, and a new process is fenced out of round 2.
+func TestRestartDuringAWithheldCertificateLosesOnlyThatRound(t *testing.T) {
 	skipUnlessLong(t)
 	t.Parallel()
 	for _, attack := range listAggregatorAttacks(1) {
@@ -125,8 +125,11 @@ func TestRestartDuringAWithheldCertificateLosesNoRound(t *testing.T) {
 				restart := sim.Fault{At: 2*period + offset, Duration: 50 * time.Millisecond, Nodes: []int{node}, Effect: sim.Crash{}}
 				config.Faults = []sim.Fault{restart}
 
-				published := runAttack(t, config).FindRound(2)
+				result := runAttack(t, config)
+				published := result.FindRound(3)
+				require.NotNil(t, published, "%v, restart of node %d at %v", attack, node, offset)
 				require.Less(t, getPriceAge(published), period/4, "%v, restart of node %d at %v", attack, node, offset)
+				require.Zero(t, result.CountSkippedRounds())
 			}
 		}
 	}

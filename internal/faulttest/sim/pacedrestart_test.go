@@ -10,13 +10,13 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// Node 0 restarts while the seal of round 2 needs it, so its handshake and its state requests wait in the paced queues.
+// Node 0 restarts just before round 2 is ticked, whose seal needs it, so its handshake and its state requests wait in the paced queues.
 // The faulty members send only their status, and requests at their rate limits.
 func TestPacedRequestsCannotStarveARestart(t *testing.T) {
 	skipUnlessLong(t)
 	t.Parallel()
 	const sealHeight, requestInterval = splitHeight - 1, 500 * time.Millisecond
-	const crashAt, restartAt = 2*period - 5*time.Second, 2*period + 2*time.Second
+	const crashAt, restartAt = 2*period - 9*time.Second, 2*period - 2*time.Second
 	config, s := newCappedAttack(99)
 	config.Liveness = sim.LivenessNone
 	config.Faults = []sim.Fault{{At: crashAt, Duration: restartAt - crashAt, Nodes: []int{0}, Effect: sim.Crash{}}}

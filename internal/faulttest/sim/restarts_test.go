@@ -81,8 +81,10 @@ func crashAtWrite(t *testing.T, seed uint64, write voteWrite) {
 			result := runAttack(t, config)
 			description := fmt.Sprintf("write %+v, nodes %v, step %d", write, nodes, step)
 			require.Equal(t, len(nodes), result.CrashCount, description)
+			// A restart can drop the handover round, which the next one then replaces.
 			require.NotNil(t, result.FindRound(handoverRound+1), description)
-			require.Equal(t, result.Committees[1].Hash(), result.FindRound(handoverRound+1).Round.Header.CommitteeHash, description)
+			require.NotNil(t, result.FindRound(handoverRound+2), description)
+			require.Equal(t, result.Committees[1].Hash(), result.FindRound(handoverRound+2).Round.Header.CommitteeHash, description)
 		}
 	}
 }

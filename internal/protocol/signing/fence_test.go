@@ -110,7 +110,7 @@ func TestClockStepDatesALossAgainUntilTheNextVote(t *testing.T) {
 
 	f := startNode(0, nil, true).answerFence(0)
 	require.True(t, f.Agreement.Nullify())
-	require.EqualValues(t, horizon, stepClock(f))
+	require.Zero(t, stepClock(f))
 }
 
 func TestMemberThatHasLostAStoredRoundWaitsForIt(t *testing.T) {
@@ -139,4 +139,14 @@ func TestLogOfAnotherBranchIsNotReplayed(t *testing.T) {
 	f.storeRound(other)
 	require.Equal(t, RefusalBehindLog, f.state.GetRefusal())
 	require.False(t, f.HasCommitted())
+}
+
+// The answers to a later process may all carry a horizon above the loss.
+func TestLossThatAVoteHasEndedDoesNotReturnWithTheNextStart(t *testing.T) {
+	f := startNode(0, nil, true).answerFence(1)
+	f.storeRound(f.round)
+	require.True(t, f.Agreement.Nullify())
+	f.storeRoundOfNumber(2)
+	f.syncLog()
+	require.Zero(t, findStart(f.disk).GetStart().GetLostThrough())
 }

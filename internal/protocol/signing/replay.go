@@ -22,8 +22,8 @@ func (r recorder) RecordVote(vote *wire.Vote, block *pool.Block) {
 	}
 	h.noteVote(vote)
 	h.state.hasSigned = true
-	// This vote is above every lost one, so the loss needs neither a later date nor an acceptance any more.
-	h.state.isLossRecent, h.state.acceptedCommitteeHash = false, chain.Hash{}
+	// This vote is above every lost one, so the loss is over. The answers to a later process may not show that again.
+	h.state.isLossRecent, h.state.acceptedCommitteeHash, h.state.log.lostThrough = false, chain.Hash{}, 0
 	h.state.log.appendRecord(&wire.Record{Height: h.number, Body: &wire.Record_Vote{Vote: vote}})
 	r.SendVote(vote)
 }

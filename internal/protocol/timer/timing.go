@@ -129,7 +129,7 @@ func (t Timing) GetRevealTransferTime(memberCount, pairCount int) time.Duration 
 
 // GetWithheldTransferTime returns how long the voters may need to fetch the reveals that faulty members sent to one member each.
 func (t Timing) GetWithheldTransferTime(memberCount, pairCount int) time.Duration {
-	return min(withheldTransferCount*t.GetRevealTransferTime(memberCount, pairCount), t.period/6)
+	return min(withheldTransferCount*t.GetRevealTransferTime(memberCount, pairCount), t.period/4)
 }
 
 // GetMaxPairGrace bounds a height's further wait for entries that a minority of the pairs needs. The waits of both heights and
