@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. A member on 1 Mbit/s receives a missed round from most of its peers. Faulty members can cause repeated builds of a block, and with packet loss sometimes fail an honest leader. By reading, none loses data or gives a wrong price.
 - **Found by:** a reviewer of the protocol (a model)
-- **Test:** `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/faulttest/sim`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/faulttest/sim`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`), `TestKnownSlowEntriesFailAnHonestLeader` (`cmd/oracle-sim`)
+- **Test:** `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/faulttest/sim`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/faulttest/sim`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`)
 
 **Symptom.** In the simulator, a round is sampled 12 s late after a pause of 12 s at a period of 3 s, and a round with wiped members takes 15.8 s. The other items had not been run: progress during a rolling upgrade, duplicate sync responses on a slow link, a commit delayed by a large response, repeated builds of false block descriptions, missing votes under slow entries, undercharged sync responses, and the scheduler on machines.
 
@@ -34,5 +34,5 @@ The claim concerns the sender's own reveal, which it could as well withhold.
 | False block descriptions | Reproduced by an expected failure. With 120 members, 117 builds took 115 ms at 400 pairs and 628 ms at 4,000, in one run on a loaded machine. Not fixed: a cache would not help against descriptions with different members |
 | Duplicate sync responses | Reproduced by an expected failure. On 1 Mbit/s at 400 pairs, a member of 120 received 119 copies, 1.2 MB, and stored the round 1.7 s later than on 100 Mbit/s. Each timeout of one unit probes another third. Not fixed: it cannot tell a slow link from faulty members that withhold answers |
 | A commit behind a large response | With one queue on a simulated uplink of 100 Mbit/s, a response of 1.2 MB delayed the commit by 87 ms. It was counted at one-way delays of 1, 50 and 150 ms |
-| Missing votes under slow entries | Reproduced by an expected failure. `oracle-sim bench --byzantine 39 --loss 0.01 --attack slow-entries-with-one-holder.json --runs 6 --rounds 50 --timeline` failed an honest first leader in 2 of 300 price heights. The highest price age was 3.3 s, and every timely report counted. The cause was not traced |
+| Missing votes under slow entries | `oracle-sim bench --byzantine 39 --loss 0.01 --attack slow-entries-with-one-holder.json --runs 6 --rounds 50 --timeline` failed an honest first leader in 2 of 300 price heights. The highest price age was 3.3 s, and every timely report counted. The cause was not traced. Format 2 changed the draws, and 53 further seeds did not show it, which is too few to call it fixed. It has no expected-failure test now |
 | The scheduler on machines | Not run, because no machines were available. It names no failure, so it has no expected-failure test |

@@ -38,3 +38,8 @@ The leader fixes its block when it nullifies the previous view, so the relays wo
 At 120 x 4,000, one holder and empty announcements failed more than 2 honest leaders in 6 of 8 runs, at 3.3 to 10.6 s. Adding the transfer time to the unit of a price height left 2 of 8,
 at 4.1 to 7.6 s, but delayed every first leader and failed another test. Adding it only to the voters' timeouts also leaves 2 of 8, at 3.2 to 6.7 s, and is built.
 Both remaining runs have 99 light faulty members, whose reveals are 1.6 MB for each voter.
+
+## Format 2
+
+A reveal grew from 32 to 57 bits a pair, so the wait for withheld reveals hit its cap of a sixth of the period at 120 members and 4,000 pairs. `TestWithheldRevealsFailAtMostTwoHonestLeaders` then failed three honest leaders.
+The cap is now a quarter. The other attacks on large reveals still meet the deadline with clocks 15 s behind, at simulated price ages of up to 9.3 s in `TestRequestsForLargeRevealsCannotCauseAMissedDeadline`.

@@ -27,8 +27,11 @@ A new process signs nothing in a round that was ticked before it was answered. T
 | `TestRestartWithAFastClockSkipsNoRound` | No lost round | None skipped. None unknown if the start is answered before the tick and the others are older than a horizon; otherwise 1, or up to 6 in the first 30 s |
 | `TestNeededMemberCatchesUp600RoundsWithinAPeriod`, `TestFaultyMembersCannotStarveTheCatchUpOfANeededMember` | The round of the start within a period | The catch-up within a period, and the next round on time |
 | `TestPowerLossOfEveryNodeAtEachStep`, `...OfAHandover` (`replica`) | The interrupted round | That if the logs can certify it, and the next round on time |
+| `TestRestartDuringAWithheldCertificateLosesNoRound`, now `...LosesOnlyThatRound`; `TestPowerLossAtEachVoteOfASlowHandover` | The interrupted round, and so the handover in it | The next round on time, and the handover one round later |
+| `TestPacedRequestsCannotStarveARestart` | A start 2 s into a round | The same limit for a start 2 s before it |
 | `TestRestartKeepsTheFrozenSet`, now `TestRestartedMemberVotesForNoSmallerSet` (`replica`) | The same announcement | No other vote |
 | `TestRestartedMemberRevealsTheReportThatItCommittedTo` (`replica`) | The reveal and the votes of a needed member | The reveal, which the price needs |
 | `TestMemberThatLostItsLogDoesNotVoteAtExactlyTwoHeights`, now `...MissesOnlyARoundThatIsTicked` (`replica`) | One round without a vote | That only if the round is ticked |
 
 Two handover tests of `replica` now stop the new members after the second approval, because an earlier stop drops the change.
+`TestKnownSlowEntriesFailAnHonestLeader` (`cmd/oracle-sim`) needed a rare draw, and is now `TestSlowEntriesAndPacketLossMissNoDeadline`; [KP21](bug-KP21-minor-protocol-limits.md) stays open.

@@ -68,6 +68,9 @@ The first workload truncated a chain in 5 of 12,000 seeds. `drawTruncation` rais
 | 3291 | A node whose tip was a handover reported an orphan as a fork | Only a dropped handover is a fork | `TestRoundThatARestartHasDroppedBeforeAHandoverIsNoFork` |
 | 7110, 11529 | One timeout doubled throughout an outage, and then delayed its end by minutes | One backoff per fenced member, counted only if a restart can unfence it | `TestTimeoutsOfAnOutageDoNotDelayItsEnd` |
 
+Real processes showed one more. A member had lost its log and then voted again, but the loss stayed in its log until the horizon. After a second fault within 30 s the new answers no longer lowered it,
+and a committee within its budget halted. The first vote now ends the loss: a quorum's bound below its stamp shows that no later committee existed at the start.
+
 Three suspected defects were none:
 
 - Seeds 381, 2100, 3166 and 4977 were late by the checker's horizon, which assumed a lead of 1 s. The protocol uses that of the largest committee, 4.1 s, so the simulated operators did not act.

@@ -96,11 +96,11 @@ func TestLightNewMemberCountsInItsFirstRoundAt8000Pairs(t *testing.T) {
 	requireLightNewMemberCounted(t, 8000)
 }
 
-// The committee grows from 23 to 240 members. Only the handover round has many pairs, which keeps the run short.
+// The committee grows from 23 to 300 members. Only the handover round has many pairs, which keeps the run short.
 func TestKnownLightMemberOfALargerCommitteeMissesItsFirstRound(t *testing.T) {
 	skipUnlessLong(t)
 	t.Parallel()
-	config := newLightNewMemberAttack(0, 216)
+	config := newLightNewMemberAttack(0, 276)
 	config.Rounds = 4
 	config.Committees[0].PairCount, config.Committees[1].PairCount = chain.MaxPairs, 2
 	knownbug.ExpectFailure(t, "KP5", checkLightNewMemberCounted(t, config))

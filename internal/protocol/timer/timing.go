@@ -122,7 +122,7 @@ func (t Timing) GetCutoff(sealWait time.Duration) time.Duration {
 }
 
 // GetRevealTransferTime returns how much longer than Margin every member needs to exchange its reveal with every other.
-// It is zero for 120 members and 400 pairs.
+// It is 32 ms for 120 members and 400 pairs.
 func (t Timing) GetRevealTransferTime(memberCount, pairCount int) time.Duration {
 	return max(transferFactor*priceTransferTime*time.Duration(memberCount*pairCount)-t.Margin, 0)
 }
