@@ -13,7 +13,7 @@ In a single run at the limit of 16,384 pairs, the member needed 13.6 s and was c
 
 **Wrong guess.** That run first counted no report at all, with either cap. The simulator's prices exceeded the largest price code above 14,400 pairs; the product was not at fault.
 
-**What remains.** The expected failure grows the committee from 23 to 240 members, after a round of 16,384 pairs. By `GetCatchUpTime`, the flooded transfer then takes 33 s, and no wait within the deadline covers that.
+**What remains.** The expected failure grows the committee from 23 to 300 members, after a round of 16,384 pairs. The flooded transfer then takes 20 s, and no wait within the deadline covers that.
 A fix needs a member to commit before it holds the parent's prices, which was not attempted.
 
 **Cost.** Such a round waits up to 10.4 s for a missing member at 8,000 pairs, and 15 s at 16,384. At 30 s and up to 4,000 pairs nothing changes. At short periods the higher cap applies to smaller rounds, but not to 120 members with 400 pairs.
