@@ -122,14 +122,14 @@ func (t Timing) GetCutoff(sealWait time.Duration) time.Duration {
 }
 
 // GetRevealTransferTime returns how much longer than Margin every member needs to exchange its reveal with every other.
-// It is zero for 120 members and 400 pairs.
+// It is 32 ms for 120 members and 400 pairs.
 func (t Timing) GetRevealTransferTime(memberCount, pairCount int) time.Duration {
 	return max(transferFactor*priceTransferTime*time.Duration(memberCount*pairCount)-t.Margin, 0)
 }
 
 // GetWithheldTransferTime returns how long the voters may need to fetch the reveals that faulty members sent to one member each.
 func (t Timing) GetWithheldTransferTime(memberCount, pairCount int) time.Duration {
-	return min(withheldTransferCount*t.GetRevealTransferTime(memberCount, pairCount), t.period/6)
+	return min(withheldTransferCount*t.GetRevealTransferTime(memberCount, pairCount), t.period/4)
 }
 
 // GetMaxPairGrace bounds a height's further wait for entries that a minority of the pairs needs. The waits of both heights and
