@@ -22,6 +22,7 @@ struct Header {
     bool hasBody;
     uint256 previousRound;
     bytes32 previousHash;
+    bytes32 committeeHash;
     bytes32 nextCommitteeHash;
     bytes32 historyRoot;
 }
@@ -67,6 +68,7 @@ library Headers {
         header.height = body.readUint(34, 8);
         header.previousRound = body.readUint(50, 8);
         header.previousHash = body.readWord(58);
+        header.committeeHash = body.readWord(98);
         header.nextCommitteeHash = body.readWord(130);
         header.incarnation = body.readUint(body.length - 48, 8);
         header.historyRoot = body.readWord(body.length - 32);
@@ -89,10 +91,19 @@ library Headers {
 
     /// @notice Like verifyFinal for a header with its body, but also accepts a restart whose base is a handover.
     /// @dev A restart proves that the chain continues from its base, and none of the base's results.
-    function verifyLink(Header memory header, bytes calldata certificate, bytes32 networkId, address table) internal view {
+    /// @return restart The round of that restart, or 0.
+    function verifyLink(Header memory header, bytes calldata certificate, bytes32 networkId, address table)
+        internal
+        view
+        returns (uint256 restart)
+    {
         (uint256 kind, uint256 viewNumber) = readKindAndView(certificate);
-        if (kind != RESTART || !header.isHandover) return verifyFinal(header, certificate, networkId, table);
-        if (certificate.readUint(0, 8) <= header.round || certificate.readUint(8, 8) != 0) revert InvalidHeader();
+        if (kind != RESTART || !header.isHandover) {
+            verifyFinal(header, certificate, networkId, table);
+            return 0;
+        }
+        restart = certificate.readUint(0, 8);
+        if (restart <= header.round || certificate.readUint(8, 8) != 0) revert InvalidHeader();
         bytes32 blockHash = sha256(abi.encodePacked("\x00\x16pico-oracle/v2/restart", header.hash));
         verifyVote(abi.encodePacked(certificate[:16], uint8(FINALIZE), uint32(viewNumber), blockHash), certificate, networkId, table);
     }
@@ -108,7 +119,11 @@ library Headers {
 
     /// @notice Reports whether `leaf` is one of the two history leaves of `header`: the ordinary one, or that of a restart's base.
     function hasLeaf(Header memory header, bytes32 leaf) internal pure returns (bool) {
-        return leaf == sha256(abi.encodePacked(hex"00", header.hash)) || leaf == sha256(abi.encodePacked(hex"00", header.hash, hex"01"));
+        return leaf == hashOrdinaryLeaf(header) || leaf == sha256(abi.encodePacked(hex"00", header.hash, hex"01"));
+    }
+
+    function hashOrdinaryLeaf(Header memory header) internal pure returns (bytes32) {
+        return sha256(abi.encodePacked(hex"00", header.hash));
     }
 
     /// @notice Reports whether two final headers, with `earlier.round <= later.round`, prove a fork.
@@ -121,7 +136,7 @@ library Headers {
         if (earlier.round == later.round) return earlier.hash != later.hash;
         if (earlier.isHandover && haveSameCommittee) return true;
         if (later.incarnation > earlier.round) return false;
-        if (earlier.height >= later.height) return true;
+        if (earlier.incarnation > later.incarnation || earlier.height >= later.height) return true;
         if (!later.hasBody) return false;
         if (later.height == earlier.height + 2) return later.previousHash != earlier.hash || later.previousRound != earlier.round;
         if (later.previousRound <= earlier.round) return true;

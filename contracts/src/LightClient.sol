@@ -3,6 +3,7 @@ pragma solidity ^0.8.28;
 
 import {Committees} from "./Committees.sol";
 import {Header, Headers} from "./Headers.sol";
+import {Merkle} from "./Merkle.sol";
 
 /// @notice The parameters of a network's genesis file.
 struct Network {
@@ -47,8 +48,11 @@ abstract contract LightClient {
 
     struct RetiredTerm {
         address table;
-        uint40 handoverRound;
+        // No header of the committee but the handover has this round or a later one.
+        uint40 endRound;
         uint40 evidenceDeadline;
+        // A restart has chosen the handover as its base, and may have dropped other headers before endRound.
+        bool isRestartBase;
         bytes32 handoverHash;
     }
 
@@ -60,8 +64,11 @@ abstract contract LightClient {
     uint256 private constant MAX_BLOCK_LAG_MS = 15_000;
 
     bytes32 public immutable NETWORK_ID;
-    /// @notice The round of the header that the deployer has trusted. Only later rounds count as evidence of a fork.
+    /// @notice The round of the header that the deployer has trusted. Only later rounds count, as prices or as evidence.
     uint256 public immutable CHECKPOINT_ROUND;
+    /// @notice The greatest age of a header that becomes the tip, except for a handover, or whose prices are stored. In seconds.
+    /// @dev It bounds the caller's choice among rounds, and keeps the old rounds that a restart has dropped from becoming the tip.
+    uint256 public immutable MAX_UPDATE_AGE;
     uint256 private immutable GENESIS_TIME_MS;
     uint256 private immutable PERIOD_MS;
     uint256 internal immutable MAX_CLOCK_SKEW_MS;
@@ -69,6 +76,10 @@ abstract contract LightClient {
     Tip internal tip;
     address private table;
     mapping(bytes32 committeeHash => RetiredTerm term) public retiredTerms;
+    /// @notice The tip at each caller's last call of pinTip.
+    mapping(address caller => Tip pinnedTip) public pinnedTips;
+    /// @notice The headers that submitAncestor has proven.
+    mapping(bytes32 headerHash => bool isProven) public isAncestor;
 
     event CommitteeActivated(bytes32 indexed committeeHash, uint256 previousRound);
     event RestartFollowed(uint256 incarnation);
@@ -78,6 +89,8 @@ abstract contract LightClient {
     error Stopped(Status status);
     /// @notice The round's sample time is too far ahead of block.timestamp.
     error FutureRound(uint256 round);
+    /// @notice The round is `age` seconds old, which exceeds MAX_UPDATE_AGE.
+    error StaleUpdate(uint256 age, uint256 maxUpdateAge);
     /// @notice The header is not of the verifier's incarnation. A later one needs submitHistory first.
     error WrongIncarnation(uint256 incarnation, uint256 expectedIncarnation);
     /// @notice The committee's last round is known, so its successor needs submitHandover first.
@@ -90,16 +103,19 @@ abstract contract LightClient {
     error OutdatedHeader(uint256 round, uint256 minRound);
     /// @notice The ancestor is not the first header from `tipRound` on.
     error WrongAncestor(uint256 tipRound);
+    /// @notice A restart has made the round its base, or may have dropped an earlier answer to the same time.
+    error UnknownRound();
     /// @notice The committee is neither active nor recently retired.
     error UnknownCommittee(bytes32 committeeHash);
 
     /// @param committee The committee that follows `checkpoint`, as in submitHandover.
-    constructor(Network memory network, Checkpoint memory checkpoint, bytes memory committee) {
+    constructor(Network memory network, Checkpoint memory checkpoint, bytes memory committee, uint32 maxUpdateAge) {
         NETWORK_ID = network.networkId;
         GENESIS_TIME_MS = network.genesisTimeMs;
         PERIOD_MS = network.periodMs;
         MAX_CLOCK_SKEW_MS = network.maxClockSkewMs;
         CHECKPOINT_ROUND = checkpoint.round;
+        MAX_UPDATE_AGE = maxUpdateAge;
 
         Header memory header;
         (header.hash, header.round, header.incarnation) = (checkpoint.hash, checkpoint.round, checkpoint.incarnation);
@@ -118,18 +134,20 @@ abstract contract LightClient {
         if (!header.isHandover) revert NotHandover();
         checkFollowsCheckpoint(header);
         if (header.incarnation > tip.incarnation) revert WrongIncarnation(header.incarnation, tip.incarnation);
-        header.verifyLink(certificate, NETWORK_ID, table);
+        uint256 restart = header.verifyLink(certificate, NETWORK_ID, table);
         bool isNext = header.round > tip.round && !tip.isHandover && header.incarnation == tip.incarnation;
-        if (!isNext && !isTip(header)) return stop(Status.Forked);
+        if (!isNext && !isSameHeader(tip, header)) return stop(Status.Forked);
 
+        uint256 endRound = restart == 0 ? header.round : restart;
+        checkNotFuture(endRound);
         uint256 time = computeTime(header);
         uint256 evidenceDeadline = min(block.timestamp + EVIDENCE_PERIOD, time + TRUST_PERIOD);
-        retiredTerms[table.getHash()] = RetiredTerm(table, uint40(header.round), uint40(evidenceDeadline), header.hash);
+        retiredTerms[table.getHash()] = RetiredTerm(table, uint40(endRound), uint40(evidenceDeadline), restart != 0, header.hash);
         setTip(header, time, false);
         activateCommittee(header.nextCommitteeHash, committee);
     }
 
-    /// @notice Moves to a header of any later round or incarnation if the tip is in its history, and stops the verifier if not.
+    /// @notice Moves to a header of any incarnation if the tip is in its history, and stops the verifier if not.
     /// @param encodedHeader The summary and the body of a header of the active committee.
     /// @param encodedAncestor The same for the first header of its chain from the tip's round on.
     /// @param proof The ancestor's leaf and path in the header's history. It is empty if they are the same header.
@@ -138,17 +156,49 @@ abstract contract LightClient {
     {
         checkActive();
         Header memory header = Headers.decodeWithBody(encodedHeader);
-        Header memory ancestor = Headers.decodeWithBody(encodedAncestor);
-        if (header.incarnation < tip.incarnation) revert WrongIncarnation(header.incarnation, tip.incarnation);
-        if (ancestor.previousRound >= tip.round || ancestor.round < tip.round) revert WrongAncestor(tip.round);
-        if (ancestor.hash != header.hash && !ancestor.hasLeaf(header.verifyHistoryLeaf(ancestor, proof))) revert WrongAncestor(tip.round);
-        header.verifyLink(certificate, NETWORK_ID, table);
-
-        if (!isTip(ancestor)) return stop(ancestor.incarnation > tip.round ? Status.Truncated : Status.Forked);
+        Status status = compareHistory(tip, header, certificate, encodedAncestor, proof);
+        if (status != Status.Active) return stop(status);
         if (header.round == tip.round) return;
         if (tip.isHandover) return stop(Status.Forked);
+        uint256 time = computeTime(header);
+        if (!header.isHandover) checkFresh(time);
         if (header.incarnation != tip.incarnation) emit RestartFollowed(header.incarnation);
-        setTip(header, computeTime(header), header.isHandover);
+        setTip(header, time, header.isHandover);
+    }
+
+    /// @notice Keeps the tip for challengeTip. A forged branch could otherwise stay ahead of every real header.
+    function pinTip() external {
+        pinnedTips[msg.sender] = tip;
+    }
+
+    /// @notice Stops the verifier if the caller's pinned tip is not in a header's history. The arguments are those of submitHistory.
+    function challengeTip(bytes calldata encodedHeader, bytes calldata certificate, bytes calldata encodedAncestor, bytes calldata proof)
+        external
+    {
+        checkActive();
+        Status status = compareHistory(pinnedTips[msg.sender], Headers.decodeWithBody(encodedHeader), certificate, encodedAncestor, proof);
+        if (status == Status.Active) revert NotFork();
+        stop(status);
+    }
+
+    /// @notice Proves a past round by the history of a current header, so that provePriceAfter accepts it without its own certificate.
+    /// That is needed once the round's committee has retired, or a restart has followed.
+    /// @param proof The ancestor's leaf and path. Both headers have their bodies.
+    function submitAncestor(bytes calldata encodedHeader, bytes calldata certificate, bytes calldata encodedAncestor, bytes calldata proof)
+        external
+    {
+        checkActive();
+        Header memory header = Headers.decodeWithBody(encodedHeader);
+        Header memory ancestor = Headers.decodeWithBody(encodedAncestor);
+        if (!acceptHeader(header, computeTime(header), certificate)) return;
+        bytes32 leaf = header.verifyHistoryLeaf(ancestor, proof);
+        if (!ancestor.hasLeaf(leaf)) revert Merkle.InvalidProof();
+        // A base may never have had a certificate. Its leaf is marked, unless it is a handover.
+        RetiredTerm storage term = retiredTerms[ancestor.committeeHash];
+        bool isCertified =
+            ancestor.isHandover ? term.handoverHash == ancestor.hash && !term.isRestartBase : leaf == ancestor.hashOrdinaryLeaf();
+        if (!isCertified || ancestor.incarnation > ancestor.previousRound) revert UnknownRound();
+        isAncestor[ancestor.hash] = true;
     }
 
     /// @notice Stops the verifier, given two final headers that no chain contains together. The first has the lower or the same round.
@@ -166,21 +216,21 @@ abstract contract LightClient {
         Header memory later = Headers.decode(encodedHeaders[1]);
         checkFollowsCheckpoint(earlier);
         if (later.round < earlier.round) revert OutdatedHeader(later.round, earlier.round);
-        earlier.verifyFinal(certificates[0], NETWORK_ID, findTable(committeeHashes[0]));
-        later.verifyFinal(certificates[1], NETWORK_ID, findTable(committeeHashes[1]));
+        earlier.verifyFinal(certificates[0], NETWORK_ID, findEvidenceTable(committeeHashes[0], earlier));
+        later.verifyFinal(certificates[1], NETWORK_ID, findEvidenceTable(committeeHashes[1], later));
         if (!earlier.isFork(later, committeeHashes[0] == committeeHashes[1], proof)) revert NotFork();
         stop(Status.Forked);
     }
 
     /// @notice Stops the verifier, given a header of a committee that has retired within the last day, and that contradicts
-    /// the submitted handover: another handover, or any other header from that round on.
+    /// the submitted handover: another handover, or any other header from the end of its term on.
     /// @param encodedHeader The summary and the body.
     function challengeHandover(bytes32 committeeHash, bytes calldata encodedHeader, bytes calldata certificate) external {
         checkActive();
         RetiredTerm memory term = getRetiredTerm(committeeHash);
         Header memory header = Headers.decodeWithBody(encodedHeader);
         checkFollowsCheckpoint(header);
-        if (header.hash == term.handoverHash || !header.isHandover && header.round < term.handoverRound) revert NotFork();
+        if (header.hash == term.handoverHash || !header.isHandover && header.round < term.endRound) revert NotFork();
         header.verifyLink(certificate, NETWORK_ID, term.table);
         stop(Status.Forked);
     }
@@ -206,9 +256,11 @@ abstract contract LightClient {
         header.verifyFinal(certificate, NETWORK_ID, table);
         if (header.incarnation != tip.incarnation) revert WrongIncarnation(header.incarnation, tip.incarnation);
         if (header.round > tip.round) {
+            checkFresh(time);
             setTip(header, time, header.isHandover);
-        } else if (!isTip(header) && (header.round == tip.round || header.isHandover)) {
+        } else if (!isSameHeader(tip, header)) {
             checkFollowsCheckpoint(header);
+            if (header.round < tip.round && !header.isHandover) return true;
             stop(Status.Forked);
             return false;
         }
@@ -217,10 +269,19 @@ abstract contract LightClient {
 
     /// @notice Returns the time from which the age of a header counts, in Unix seconds. Reverts for a round of the future.
     function computeTime(Header memory header) internal view returns (uint256) {
+        return min(header.timestampMs, checkNotFuture(header.round)) / 1000;
+    }
+
+    function checkNotFuture(uint256 round) internal view returns (uint256 sampleTimeMs) {
         unchecked {
-            uint256 sampleTimeMs = computeSampleTimeMs(header.round);
-            if (sampleTimeMs > block.timestamp * 1000 + PERIOD_MS + MAX_CLOCK_SKEW_MS + MAX_BLOCK_LAG_MS) revert FutureRound(header.round);
-            return min(header.timestampMs, sampleTimeMs) / 1000;
+            sampleTimeMs = computeSampleTimeMs(round);
+            if (sampleTimeMs > block.timestamp * 1000 + PERIOD_MS + MAX_CLOCK_SKEW_MS + MAX_BLOCK_LAG_MS) revert FutureRound(round);
+        }
+    }
+
+    function checkFresh(uint256 time) internal view {
+        unchecked {
+            if (block.timestamp > time + MAX_UPDATE_AGE) revert StaleUpdate(block.timestamp - time, MAX_UPDATE_AGE);
         }
     }
 
@@ -238,6 +299,31 @@ abstract contract LightClient {
 
     function getTable() internal view returns (address) {
         return table;
+    }
+
+    /// @notice Verifies a header of the active committee, and returns Active if `accepted` is in its history, or else the cause.
+    /// @dev The arguments are those of submitHistory.
+    function compareHistory(
+        Tip storage accepted,
+        Header memory header,
+        bytes calldata certificate,
+        bytes calldata encodedAncestor,
+        bytes calldata proof
+    ) private view returns (Status) {
+        header.verifyLink(certificate, NETWORK_ID, table);
+        if (header.incarnation < accepted.incarnation) {
+            // An incarnation certifies no round from the next restart on.
+            if (header.round < accepted.incarnation) revert WrongIncarnation(header.incarnation, accepted.incarnation);
+            checkFollowsCheckpoint(header);
+            return Status.Forked;
+        }
+        Header memory ancestor = Headers.decodeWithBody(encodedAncestor);
+        if (
+            ancestor.previousRound >= accepted.round || ancestor.round < accepted.round
+                || ancestor.hash != header.hash && !ancestor.hasLeaf(header.verifyHistoryLeaf(ancestor, proof))
+        ) revert WrongAncestor(accepted.round);
+        if (isSameHeader(accepted, ancestor)) return Status.Active;
+        return ancestor.incarnation > accepted.round ? Status.Truncated : Status.Forked;
     }
 
     function activateCommittee(bytes32 committeeHash, bytes memory committee) private {
@@ -258,17 +344,20 @@ abstract contract LightClient {
         return tip.status == Status.Active && block.timestamp > tip.time + TRUST_PERIOD ? Status.Expired : tip.status;
     }
 
-    function isTip(Header memory header) private view returns (bool) {
-        return header.round == tip.round && bytes15(header.hash) == tip.hashPrefix;
+    function isSameHeader(Tip storage accepted, Header memory header) private view returns (bool) {
+        return header.round == accepted.round && bytes15(header.hash) == accepted.hashPrefix;
     }
 
-    /// @dev The deployer has chosen a branch, so the evidence that stopped an earlier verifier cannot stop this one.
+    /// @dev The deployer has chosen a branch, so neither the rounds of another nor the evidence against it count.
     function checkFollowsCheckpoint(Header memory header) private view {
         if (header.round <= CHECKPOINT_ROUND) revert OutdatedHeader(header.round, CHECKPOINT_ROUND + 1);
     }
 
-    function findTable(bytes32 committeeHash) private view returns (address) {
-        return committeeHash == table.getHash() ? table : getRetiredTerm(committeeHash).table;
+    function findEvidenceTable(bytes32 committeeHash, Header memory header) private view returns (address) {
+        if (committeeHash == table.getHash()) return table;
+        RetiredTerm memory term = getRetiredTerm(committeeHash);
+        if (term.isRestartBase && !header.isHandover && header.round < term.endRound) revert NotFork();
+        return term.table;
     }
 
     function getRetiredTerm(bytes32 committeeHash) private view returns (RetiredTerm memory term) {

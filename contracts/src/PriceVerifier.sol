@@ -19,25 +19,16 @@ contract PriceVerifier is IPriceVerifier, LightClient {
     uint256 private constant TIME_MASK = 0xffffffff;
     uint256 private constant ENTRY_SIZE = 34;
 
-    /// @notice The greatest age of a round that updatePrices stores, in seconds. It bounds the caller's choice among rounds.
-    uint256 public immutable MAX_UPDATE_AGE;
-
     event PricesUpdated(uint256 round);
 
-    /// @notice The round is `age` seconds old, which exceeds MAX_UPDATE_AGE.
-    error StaleUpdate(uint256 age, uint256 maxUpdateAge);
     /// @notice The round is not the first whose timestamp is at least `timeMs`.
     error NotFirstRound(uint256 timeMs);
-    /// @notice `timeMs` precedes the newest restart, which may have dropped the round after it.
-    error UnknownRound(uint256 timeMs);
     /// @notice The update does not hold the pair.
     error PairNotInUpdate(uint256 pairId);
 
     constructor(Network memory network, Checkpoint memory checkpoint, bytes memory committee, uint32 maxUpdateAge)
-        LightClient(network, checkpoint, committee)
-    {
-        MAX_UPDATE_AGE = maxUpdateAge;
-    }
+        LightClient(network, checkpoint, committee, maxUpdateAge)
+    {}
 
     /// @inheritdoc IPriceVerifier
     function provePrice(bytes calldata update, uint256 pairId, Limits calldata limits) external returns (Price memory) {
@@ -54,12 +45,14 @@ contract PriceVerifier is IPriceVerifier, LightClient {
         (bytes calldata certificate, bytes calldata proof) = splitUpdate(update);
         Header memory header = Headers.decode(update[:Headers.SUMMARY_SIZE]);
         if (timeMs <= header.previousTimestampMs || timeMs > header.timestampMs) revert NotFirstRound(timeMs);
-        if (tip.incarnation != 0 && timeMs <= computeSampleTimeMs(tip.incarnation) + MAX_CLOCK_SKEW_MS) revert UnknownRound(timeMs);
         bytes calldata entries = Results.getEntries(proof);
         uint256 word = findWord(entries, pairId);
         Results.verifyEntries(entries, proof, header.resultsRoot);
         uint256 time = computeTime(header);
-        if (!acceptHeader(header, time, certificate)) checkActive();
+        if (!isAncestor[header.hash]) {
+            if (tip.incarnation != 0 && timeMs <= computeSampleTimeMs(tip.incarnation) + MAX_CLOCK_SKEW_MS) revert UnknownRound();
+            if (!acceptHeader(header, time, certificate)) checkActive();
+        }
 
         (Price memory price, uint256 distanceBps) = Results.decodePrice(word, pairId, time);
         revertUnlessEmpty(Results.findViolation(price, distanceBps, (header.timestampMs - timeMs + 999) / 1000, limits));
@@ -92,7 +85,7 @@ contract PriceVerifier is IPriceVerifier, LightClient {
         uint256 time = computeTime(header);
         bytes calldata entries = Results.getEntries(proof);
         if (!hasOlderGroup(entries, time)) return;
-        if (block.timestamp > time + MAX_UPDATE_AGE) revert StaleUpdate(block.timestamp - time, MAX_UPDATE_AGE);
+        checkFresh(time);
         Results.verifyEntries(entries, proof, header.resultsRoot);
         if (!acceptHeader(header, time, certificate)) return;
         storeGroups(entries, time);

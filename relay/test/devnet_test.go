@@ -194,7 +194,8 @@ func TestManualAndALiquidationInAaveAcrossAHandover(t *testing.T) {
 		_, err := n.node.NewReader(nil).ReadRoundData(t.Context(), debtAdapter)
 		assert.NoError(collect, err)
 	})
-	oldCommittee := n.requireOraclePrice(adapter, aaveDecimals).Header.CommitteeHash
+	oldRound := n.requireOraclePrice(adapter, aaveDecimals)
+	oldCommittee := oldRound.Header.CommitteeHash
 	require.NoError(t, relayer.Signal(syscall.SIGKILL))
 	<-relayer.Done()
 	// A transaction that the relayer has left pending may lower the price by its threshold.
@@ -213,6 +214,14 @@ func TestManualAndALiquidationInAaveAcrossAHandover(t *testing.T) {
 		assert.NoError(collect, market.simulateLiquidation(borrower))
 	})
 	require.NotEqual(t, oldCommittee, n.requireOraclePrice(adapter, aaveDecimals).Header.CommitteeHash)
+
+	n.setVariable("ROUND", oldRound.Header.Round)
+	n.runScript(getBlock(t, "Which round counts", 0))
+	var isAncestor bool
+	require.NoError(t, n.node.NewReader(nil).Read(t.Context(), contract.Verifier, common.HexToAddress(addresses[0]), &isAncestor,
+		"isAncestor",
+		oldRound.Header.Hash()))
+	require.True(t, isAncestor)
 
 	receipt := market.transact(market.owner, &market.pool.address, market.encodeLiquidation(borrower))
 	seized := market.read(market.collateral, "balanceOf", market.owner.Address)[0].(*big.Int)

@@ -30,8 +30,10 @@ func runCommand(t *testing.T, line string) (string, error) {
 }
 
 func TestMistakesGetAnErrorThatNamesTheCause(t *testing.T) {
-	// The round is 10 s ahead, so that it stays fresh for 27 s.
-	network := apitest.NewNetwork(4, 2, time.Now().Add(9*time.Second))
+	// The latest round is 10 s ahead, so that it stays fresh for 27 s.
+	network := apitest.NewNetwork(4, 2, time.Now().Add(6*time.Second))
+	network.AddRound(chaintest.Options{})
+	network.AddRound(chaintest.Options{Round: 3})
 	network.AddRound(chaintest.Options{})
 	directory, genesisFile, rpcURL := t.TempDir(), network.WriteGenesis(t), evmtest.StartAnvil(t)
 	keyFile := filepath.Join(directory, "key")
@@ -60,6 +62,9 @@ func TestMistakesGetAnErrorThatNamesTheCause(t *testing.T) {
 		run + " --replace-after 0":                                            "--replace-after is 0s",
 		run + " --metrics-address " + listener.Addr().String():                "--metrics-address: listen",
 		"deploy-verifier" + flags + "--max-update-age 1ms":                    "--max-update-age is 1ms",
+		"prove-round first" + flags + "--verifier " + verifier:                "ROUND is \"first\"",
+		"prove-round 2" + flags + "--verifier " + verifier:                    "round 2 is not in the chain, whose next round is 3",
+		"prove-round 4" + flags + "--verifier " + verifier:                    "expected one before the latest round, 4",
 		deployAdapter + " BTX-USD":                                            "unknown pair BTX-USD",
 		deployAdapter + " BTC-USD --decimals 37":                              "TooManyDecimals(decimalCount: 37)",
 		deployAdapter + " BTC-USD --max-age 0":                                "--max-age is 0s",

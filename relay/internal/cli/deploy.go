@@ -18,8 +18,8 @@ import (
 
 const (
 	// inclusionTime is how long an update may wait for a block, beyond the age at which a client takes a round as stale.
-	inclusionTime     = 30 * time.Second
-	deploymentTimeout = 10 * time.Minute
+	inclusionTime      = 30 * time.Second
+	transactionTimeout = 10 * time.Minute
 )
 
 // adapterFlags are what the deployer of an adapter chooses.
@@ -35,8 +35,10 @@ func newDefaultAdapterFlags() adapterFlags {
 		maxEvidenceAge: chain.MaxFirmEvidenceAge, gracePeriod: time.Hour}
 }
 
-// newDeployCommand returns a command that prints the address that deploy returns.
-func newDeployCommand(command *cobra.Command, deploy func(context.Context, connections, []string) (common.Address, error)) *cobra.Command {
+// newTransactionCommand returns a command that prints the address or hash that send returns.
+func newTransactionCommand(command *cobra.Command,
+	send func(context.Context, connections, []string) (fmt.Stringer, error),
+) *cobra.Command {
 	var flags connectionFlags
 	flags.register(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
@@ -44,9 +46,9 @@ func newDeployCommand(command *cobra.Command, deploy func(context.Context, conne
 		if err != nil {
 			return err
 		}
-		address, err := deploy(command.Context(), c, args)
+		result, err := send(command.Context(), c, args)
 		if err == nil {
-			_, err = fmt.Fprintln(command.OutOrStdout(), address)
+			_, err = fmt.Fprintln(command.OutOrStdout(), result)
 		}
 		return err
 	}
@@ -55,9 +57,9 @@ func newDeployCommand(command *cobra.Command, deploy func(context.Context, conne
 
 func newDeployVerifierCommand() *cobra.Command {
 	var maxUpdateAge time.Duration
-	command := newDeployCommand(
+	command := newTransactionCommand(
 		&cobra.Command{Use: "deploy-verifier", Short: "Deploy a verifier that trusts the latest verified round", Args: cobra.NoArgs},
-		func(ctx context.Context, c connections, _ []string) (common.Address, error) {
+		func(ctx context.Context, c connections, _ []string) (fmt.Stringer, error) {
 			return deployVerifier(ctx, c, maxUpdateAge)
 		})
 	command.Flags().DurationVar(&maxUpdateAge, "max-update-age", 0,
@@ -67,9 +69,9 @@ func newDeployVerifierCommand() *cobra.Command {
 
 func newDeployAdapterCommand() *cobra.Command {
 	f := newDefaultAdapterFlags()
-	command := newDeployCommand(
+	command := newTransactionCommand(
 		&cobra.Command{Use: "deploy-adapter PAIR", Short: "Deploy an AggregatorV3Interface for one pair", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, c connections, args []string) (common.Address, error) {
+		func(ctx context.Context, c connections, args []string) (fmt.Stringer, error) {
 			return f.deployAdapter(ctx, c, args[0])
 		})
 	flags := command.Flags()
@@ -128,7 +130,7 @@ func (f *adapterFlags) deployAdapter(ctx context.Context, c connections, pair st
 
 // deploy creates the contract whose code encode returns, and waits for its block.
 func (c connections) deploy(ctx context.Context, encode func(context.Context, *client.Client) ([]byte, error)) (common.Address, error) {
-	ctx, cancel := context.WithTimeout(ctx, deploymentTimeout)
+	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
 	defer cancel()
 	oracle, err := client.New(c.oracle)
 	if err != nil {

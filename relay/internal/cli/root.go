@@ -21,7 +21,8 @@ const rpcTimeout = 10 * time.Second
 func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "oracle-relay", Short: "Deploy, update and read the oracle's contracts on an EVM chain",
 		Version: version.GetRelease(), SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newRunCommand(), newDeployVerifierCommand(), newDeployAdapterCommand(), newReadCommand(), newDevnetCommand())
+	root.AddCommand(newRunCommand(), newDeployVerifierCommand(), newDeployAdapterCommand(), newReadCommand(),
+		newProveRoundCommand(), newDevnetCommand())
 	return root
 }
 

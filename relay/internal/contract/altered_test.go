@@ -45,6 +45,7 @@ func newValidCalls(t *testing.T) (calls []validCall) {
 	restarted := f.clone(t)
 	latest := restarted.addRestart(9)
 	addCall(restarted, "submitHistory", restarted.encodeHistory(latest, f.rounds[0]), restarted.encodeHistory(latest, round))
+	addCall(f, "submitAncestor", f.encodeAncestry(contract.SubmitAncestor, round, f.rounds[1]), donor)
 	handover := f.addHandover(f.newSuccessor(20))
 	addCall(f, "submitHandover", f.encodeHandover(handover, evm.Options{}), must(evm.EncodeCommittee(committee)))
 	require.NoError(t, f.submitHandover(handover))

@@ -8,6 +8,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 	"github.com/pico-markets/oracle/relay/internal/contract"
+	"github.com/pico-markets/oracle/relay/internal/evmtest"
 )
 
 // addRestart restarts the chain from its tip, and returns the first round after that.
@@ -147,6 +148,11 @@ func TestForkEvidenceStopsTheVerifier(t *testing.T) {
 			a.builder.Tip.Committee = old
 			return a.send(a.encodeHistory(addRounds(a, 20), handover))
 		},
+		"a round of an incarnation that has ended": func(a, b *fixture) error {
+			require.NoError(a.t, a.send(a.encodeHistory(a.addRestart(10), a.rounds[0])))
+			return a.send(b.encodeHistory(addRounds(b, 11), b.rounds[0]))
+		},
+		"two incarnations": func(a, b *fixture) error { return a.submitFork(a.addRestart(10), addRounds(b, 11, 12, 13), nil) },
 		"a handover below the tip": func(a, b *fixture) error {
 			require.NoError(a.t, a.submitUpdate(addRounds(a, 20)))
 			return a.submitHandover(b.addHandover(b.newSuccessor(10)))
@@ -237,4 +243,106 @@ func TestEarlierEvidenceDoesNotStopANewVerifier(t *testing.T) {
 	requireRevert(t, "OutdatedHeader", f.submitUpdate(handover))
 	require.NoError(t, f.submitUpdate(later))
 	f.requirePrice("101")
+}
+
+func TestOldRoundsDoNotDelayARestart(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	old := f.addPricedRound("100")
+	latest := f.addRestart(200)
+	requireRevert(t, "StaleUpdate", f.send(f.encodeHistory(old, f.rounds[0])))
+	requireRevert(t, "StaleUpdate", f.send(encodeProvePriceAfter(f.encodeUpdate(old), old.Header.TimestampMs, noLimits)))
+	requireRevert(t, "StaleUpdate", f.send(f.encodeAncestry(contract.SubmitAncestor, old, f.rounds[0])))
+	require.NoError(t, f.send(f.encodeHistory(latest, f.rounds[0])))
+}
+
+// An orphan of a truncation is public, and anybody can submit it before the restart.
+func TestStaleOrphanDoesNotStopAVerifierThatServedNoPriceOfIt(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	lost := f.clone(t)
+	orphans := []*chain.Round{lost.addPricedRound("100"), lost.addRestart(10)}
+	first := f.addRestart(3600)
+	for _, orphan := range orphans {
+		requireRevert(t, "StaleUpdate", f.send(lost.encodeHistory(orphan, f.rounds[0])))
+	}
+	require.NoError(t, f.send(f.encodeHistory(first, f.rounds[0])))
+	require.Equal(t, contract.Active, f.readState().Status)
+}
+
+// The restart has a handover as its uncertified base, and drops a round that the verifier has never accepted.
+func TestOrphanOfAHandoverBaseDoesNotStopTheVerifier(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	next := f.newSuccessor(10)
+	for f.builder.Tip.PendingCommitteeHash().IsZero() || f.builder.Tip.MinRound()+1 < f.builder.Tip.Header.ActivationRound {
+		f.addRound(chaintest.Options{Approve: next})
+	}
+	lost := f.clone(t)
+	orphan, rival := lost.addRound(chaintest.Options{IsHandoverRefused: true}), f.clone(t).addRound(chaintest.Options{Round: 9})
+	handover := f.addHandover(next)
+	tip := f.builder.Tip
+	handover.Certificate = f.builder.Restart(1000)
+	requireRevert(t, "FutureRound", f.submitHandover(handover))
+	handover.Certificate = f.builder.Restart(20)
+	f.builder.Tip = tip
+	require.NoError(t, f.submitHandover(handover))
+	first := f.addRound(chaintest.Options{})
+	requireRevert(t, "NotFork", f.send(must(contract.EncodeChallenge(f.getSignedHeader(orphan)))))
+	requireRevert(t, "NotFork", f.submitFork(orphan, first, nil))
+	requireRevert(t, "UnknownRound", f.send(f.encodeAncestry(contract.SubmitAncestor, first, handover)))
+
+	// The restart explains neither another handover nor a round after it.
+	for _, evidence := range []*chain.Round{rival, lost.addRound(chaintest.Options{Round: 20})} {
+		challenged, forked := f.clone(t), f.clone(t)
+		require.NoError(t, challenged.send(must(contract.EncodeChallenge(f.getSignedHeader(evidence)))))
+		challenged.requireStopped(contract.Forked)
+		require.NoError(t, forked.submitFork(evidence, forked.addRound(chaintest.Options{Round: 20}), nil))
+		forked.requireStopped(contract.Forked)
+	}
+}
+
+func TestRoundsBeforeTheCheckpointAreRefused(t *testing.T) {
+	f, rejected := newBranches(t)
+	checkpoint, round := f.addRound(chaintest.Options{Round: 20}), rejected.rounds[1]
+	f.deployVerifier(checkpoint)
+	requireRevert(t, "OutdatedHeader", f.send(encodeProvePriceAfter(f.encodeUpdate(round), round.Header.TimestampMs, noLimits)))
+	requireRevert(t, "OutdatedHeader", f.submitUpdate(round))
+	require.NoError(t, f.submitUpdate(checkpoint))
+}
+
+func TestPinnedTipIsChallengedAfterTheTipHasMoved(t *testing.T) {
+	f, forged := newBranches(t)
+	pinTip := contract.Verifier.EncodeCall("pinTip")
+	latest := f.addRound(chaintest.Options{})
+	requireRevert(t, "WrongAncestor", f.send(f.encodeAncestry(contract.ChallengeTip, latest, f.rounds[0])))
+	require.NoError(t, f.send(pinTip))
+	requireRevert(t, "NotFork", f.send(f.encodeAncestry(contract.ChallengeTip, latest, f.rounds[0])))
+
+	require.NoError(t, f.submitUpdate(forged.rounds[1]))
+	require.NoError(t, f.send(pinTip))
+	require.NoError(t, f.submitUpdate(forged.addRound(chaintest.Options{Round: 15})))
+	require.NoError(t, f.send(f.encodeAncestry(contract.ChallengeTip, latest, f.rounds[1])))
+	f.requireStopped(contract.Forked)
+}
+
+func TestNoHandoverOrRestartVoidsAnOrder(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	forged := f.clone(t).addPricedRound("1")
+	ordinary, handover := f.addPricedRound("100"), f.addHandover(f.newSuccessor(10))
+	require.NoError(t, f.submitHandover(handover))
+	beforeBase, base := f.addPricedRound("101"), f.addPricedRound("102")
+	first := f.addRestart(20)
+	latest := f.addRound(chaintest.Options{Round: day})
+	require.NoError(t, f.send(f.encodeHistory(latest, handover)))
+
+	settle := func(round *chain.Round) evmtest.Receipt {
+		return f.Send(f.verifier, encodeProvePriceAfter(f.encodeUpdate(round), round.Header.TimestampMs, noLimits))
+	}
+	for _, round := range []*chain.Round{ordinary, handover, beforeBase} {
+		require.Error(t, settle(round).Err)
+		require.NoError(t, f.send(f.encodeAncestry(contract.SubmitAncestor, latest, round)))
+		require.Equal(t, contract.ScalePrice(round.Results[0].Estimate), decodePrice(settle(round).Output).Estimate)
+	}
+	for round, expectedError := range map[*chain.Round]string{forged: "InvalidProof", base: "UnknownRound", first: "UnknownRound"} {
+		requireRevert(t, expectedError, f.send(f.encodeAncestry(contract.SubmitAncestor, latest, round)))
+		require.Error(t, settle(round).Err)
+	}
 }

@@ -147,12 +147,13 @@ func TestVerifierExpiresAfter14DaysWithoutARound(t *testing.T) {
 		f.getCommittee(lastRound), maxUpdateAge))).Err)
 }
 
-func TestOldRoundDoesNotRenewTheTrustPeriod(t *testing.T) {
+func TestOldHeaderDoesNotRenewTheTrustPeriod(t *testing.T) {
 	f := newFixture(t, 4, 1)
 	update := f.encodeUpdate(f.addRound(chaintest.Options{}))
 	f.Time += 13 * day
-	require.NoError(t, f.send(encodeProvePriceAfter(update, update.TimestampMs, noLimits)))
-	f.Time += day + 1
+	requireRevert(t, "StaleUpdate", f.send(encodeProvePriceAfter(update, update.TimestampMs, noLimits)))
+	require.NoError(t, f.submitHandover(f.addHandover(f.newSuccessor(10))))
+	f.Time += day + 10
 	f.requireStopped(contract.Expired)
 }
 

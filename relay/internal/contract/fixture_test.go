@@ -147,7 +147,11 @@ func (f *fixture) proveHistory(later *chain.Round, index uint64) *chain.HistoryP
 }
 
 func (f *fixture) encodeHistory(round, ancestor *chain.Round) []byte {
-	return must(contract.EncodeHistory(f.getSignedHeader(round), &ancestor.Header, f.proveHistory(round, ancestor.Header.HistorySize())))
+	return f.encodeAncestry(contract.SubmitHistory, round, ancestor)
+}
+
+func (f *fixture) encodeAncestry(method contract.AncestryMethod, round, ancestor *chain.Round) []byte {
+	return must(method.Encode(f.getSignedHeader(round), &ancestor.Header, f.proveHistory(round, ancestor.Header.HistorySize())))
 }
 
 func (f *fixture) submitFork(a, b *chain.Round, proof *chain.HistoryProof) error {

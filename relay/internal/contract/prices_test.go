@@ -181,7 +181,7 @@ func TestManualsConsumerValuesCollateralAtTheUpperBound(t *testing.T) {
 func TestProvePriceAfterAcceptsExactlyOneRound(t *testing.T) {
 	f := newFixture(t, 4, 8)
 	rounds := []*chain.Round{f.addPricedRound("100"), f.addRound(chaintest.Options{Round: 9}), f.addPricedRound("102")}
-	f.Time += day
+	require.NoError(t, f.submitUpdate(f.addRound(chaintest.Options{Round: day})))
 	for timeMs, expectedIndex := range map[int64]int{1001: 0, 2000: 0, 2001: 1, 9000: 1, 9001: 2} {
 		for index, round := range rounds {
 			receipt := f.Send(f.verifier, encodeProvePriceAfter(f.encodeUpdate(round, "T5-USD"), genesisTimeMs+timeMs, defaultLimits))

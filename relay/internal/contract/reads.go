@@ -33,19 +33,36 @@ func (s Status) String() string {
 	return [...]string{"active", "forked", "truncated", "expired"}[s]
 }
 
-// State is the result of getState. Round, Incarnation and Time, in Unix seconds, are those of the newest accepted header.
-type State struct {
+// Tip describes the newest header that a verifier had accepted at some time. Time is in Unix seconds.
+type Tip struct {
 	Status                   Status
 	Round, Incarnation, Time uint64
 	HashPrefix               [15]byte
-	CommitteeHash            chain.Hash
-	MissingKeyCount          int
 }
 
-// IsTip reports whether header is the newest one that the verifier has accepted.
-func (s *State) IsTip(header *chain.Header) bool {
+// encodedTip is the verifier's struct Tip.
+type encodedTip struct {
+	Round, Incarnation, Time *big.Int
+	Status                   uint8
+	IsHandover               bool
+	HashPrefix               [15]byte
+}
+
+func (t *encodedTip) decode() Tip {
+	return Tip{Status(t.Status), t.Round.Uint64(), t.Incarnation.Uint64(), t.Time.Uint64(), t.HashPrefix}
+}
+
+// IsHeader reports whether t describes header.
+func (t *Tip) IsHeader(header *chain.Header) bool {
 	hash := header.Hash()
-	return header.Round == s.Round && bytes.HasPrefix(hash[:], s.HashPrefix[:])
+	return header.Round == t.Round && bytes.HasPrefix(hash[:], t.HashPrefix[:])
+}
+
+// State is the result of getState.
+type State struct {
+	Tip
+	CommitteeHash   chain.Hash
+	MissingKeyCount int
 }
 
 // HasKeysOf reports whether a committee is the active one, and all its keys are stored.
@@ -98,21 +115,23 @@ func (r Reader) Read(ctx context.Context, artifact *Artifact, address common.Add
 // ReadState calls getState.
 func (r Reader) ReadState(ctx context.Context, verifier common.Address) (*State, error) {
 	var outputs struct {
-		CurrentTip struct {
-			Round, Incarnation, Time *big.Int
-			Status                   uint8
-			IsHandover               bool
-			HashPrefix               [15]byte
-		}
+		CurrentTip      encodedTip
 		CommitteeHash   [32]byte
 		MissingKeyCount *big.Int
 	}
 	if err := r.Read(ctx, Verifier, verifier, &outputs, "getState"); err != nil {
 		return nil, err
 	}
-	tip := &outputs.CurrentTip
-	return &State{Status(tip.Status), tip.Round.Uint64(), tip.Incarnation.Uint64(), tip.Time.Uint64(), tip.HashPrefix,
-		outputs.CommitteeHash, int(outputs.MissingKeyCount.Int64())}, nil
+	return &State{outputs.CurrentTip.decode(), outputs.CommitteeHash, int(outputs.MissingKeyCount.Int64())}, nil
+}
+
+// ReadPinnedTip returns the tip at the last call of pinTip by account. Its round is 0 if there was none.
+func (r Reader) ReadPinnedTip(ctx context.Context, verifier, account common.Address) (Tip, error) {
+	var tip encodedTip
+	if err := r.Read(ctx, Verifier, verifier, &tip, "pinnedTips", account); err != nil {
+		return Tip{}, err
+	}
+	return tip.decode(), nil
 }
 
 // ReadChallengeableHandover returns the hash of the header with which the verifier has retired a committee, or zero if it has not,
@@ -121,9 +140,10 @@ func (r Reader) ReadChallengeableHandover(ctx context.Context, verifier common.A
 	chain.Hash, error,
 ) {
 	var term struct {
-		Table                           common.Address
-		HandoverRound, EvidenceDeadline *big.Int
-		HandoverHash                    [32]byte
+		Table                      common.Address
+		EndRound, EvidenceDeadline *big.Int
+		IsRestartBase              bool
+		HandoverHash               [32]byte
 	}
 	err := r.Read(ctx, Verifier, verifier, &term, "retiredTerms", committeeHash)
 	if err != nil || term.EvidenceDeadline.Int64() < now.Unix() {

@@ -67,10 +67,20 @@ func EncodeHandover(handover SignedHeader, next *chain.Committee) ([]byte, error
 		errors.Join(certificateErr, committeeErr)
 }
 
-// EncodeHistory returns the call of submitHistory. proof is nil if ancestor is header.
-func EncodeHistory(header SignedHeader, ancestor *chain.Header, proof *chain.HistoryProof) ([]byte, error) {
+// AncestryMethod is a function that takes a header and one of its ancestors.
+type AncestryMethod string
+
+// The values of AncestryMethod.
+const (
+	SubmitHistory  AncestryMethod = "submitHistory"
+	ChallengeTip   AncestryMethod = "challengeTip"
+	SubmitAncestor AncestryMethod = "submitAncestor"
+)
+
+// Encode returns the call. proof is nil if ancestor is header.
+func (m AncestryMethod) Encode(header SignedHeader, ancestor *chain.Header, proof *chain.HistoryProof) ([]byte, error) {
 	certificate, err := header.encodeCertificate()
-	return Verifier.EncodeCall("submitHistory", evm.EncodeHeader(&header.Header), certificate, evm.EncodeHeader(ancestor),
+	return Verifier.EncodeCall(string(m), evm.EncodeHeader(&header.Header), certificate, evm.EncodeHeader(ancestor),
 		evm.EncodeHistoryProof(proof)), err
 }
 

@@ -95,7 +95,7 @@ func (f *fixture) replayVectors(count int) {
 func TestValidRoundVectors(t *testing.T) {
 	_, f := loadVectors(t)
 	f.replayVectors(len(f.rounds))
-	require.True(t, f.readState().IsTip(&f.rounds[len(f.rounds)-1].Header))
+	require.True(t, f.readState().IsHeader(&f.rounds[len(f.rounds)-1].Header))
 }
 
 func TestInvalidRoundVectors(t *testing.T) {

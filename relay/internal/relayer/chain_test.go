@@ -3,6 +3,7 @@ package relayer_test
 import (
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -210,4 +211,46 @@ func TestEndpointWithoutHistoryStopsNoUpdateAndNoHandover(t *testing.T) {
 	require.Equal(t, []string{"update"}, r.settle())
 	f.requireRelayed(round)
 	require.Contains(t, r.log.String(), "last handover could not be compared")
+}
+
+func TestForgedRestartStopsTheVerifier(t *testing.T) {
+	f := newFixture(t)
+	r, branch, tip := f.newRelayer(), f.branchChain(), f.network.Tip.Header
+	branch.Restart(3)
+	forged, _ := branch.Extend(newPriceOptions("1"))
+	signed := contract.SignedHeader{CertifiedHeader: new(chain.NewCertifiedHeader(forged)), Committee: branch.Tip.Committee}
+	f.submit(must(contract.SubmitHistory.Encode(signed, tip, &chain.HistoryProof{Leaf: forged.Header.ParentLeaf()})))
+	f.submitRound(forged)
+	f.publishRound(time.Second, "100")
+	require.Empty(t, r.settle())
+	f.publishRound(time.Second, "100")
+	require.Equal(t, []string{"history"}, r.settle())
+	f.requireStopped(r, contract.Forked)
+}
+
+func TestBranchThatStaysAheadOfTheOracleStopsTheVerifier(t *testing.T) {
+	f := newFixture(t)
+	r, branch := f.newRelayer(), f.branchChain()
+	for _, expectedActions := range [][]string{nil, {"pin"}, {"challenge"}} {
+		options := newPriceOptions("1")
+		options.Round = f.network.Tip.Header.Round + 15
+		forged, _ := branch.Extend(options)
+		f.submitRound(forged)
+		require.Equal(t, contract.Active, f.readState().Status)
+		f.publishRound(12*time.Second, "100")
+		require.Equal(t, expectedActions, r.settle())
+		require.Equal(t, slices.Contains(expectedActions, "pin"), r.readMetric("diverged") == 1)
+	}
+	f.requireStopped(r, contract.Forked)
+}
+
+func TestRelayerThatStaysBehindAnotherSendsNothing(t *testing.T) {
+	f := newFixture(t)
+	r := f.newRelayer()
+	for range 5 {
+		f.oracle.Sync(t)
+		f.submitRound(f.network.AddRound(chaintest.Options{}))
+		require.Empty(t, r.settle())
+		require.Zero(t, r.readMetric("diverged"))
+	}
 }

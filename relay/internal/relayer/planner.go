@@ -7,21 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/evm"
 	"github.com/pico-markets/oracle/relay/internal/contract"
-)
-
-const (
-	// keepAliveAge is the age of the verifier's newest header at which it gets another, long before it would expire.
-	keepAliveAge = 24 * time.Hour
-	// auditTimeout bounds the delay of a price update by a comparison of the verifier's headers with the oracle's chain.
-	auditTimeout = time.Second
-	// maxChallengedTerms bounds the search for the handover at which a verifier has left the oracle's chain.
-	maxChallengedTerms = 32
 )
 
 // action is a call of the verifier, with the round that it submits.
@@ -38,18 +27,18 @@ func newAction(name string, round uint64, calldata []byte, err error) (*action, 
 	return &action{name, round, calldata}, nil
 }
 
+// environment is what a planner and its auditor share.
+type environment struct {
+	*Options
+	source  *source
+	metrics *metrics
+	warn    func(message string, arguments ...any)
+}
+
 // planner finds the transaction that is due.
 type planner struct {
-	source   *source
-	policy   Policy
-	verifier common.Address
-	metrics  *metrics
-	warn     func(message string, arguments ...any)
-
-	// auditedTip is the last header of the verifier that was found in the oracle's chain, and auditedCommittee the last
-	// committee whose predecessors' handovers were.
-	auditedTip       *chain.Header
-	auditedCommittee chain.Hash
+	*environment
+	auditor auditor
 	// keysDeferredAt is the verifier's round when storeKeys first yielded to a price update, or 0.
 	keysDeferredAt uint64
 }
@@ -66,7 +55,7 @@ type view struct {
 
 // findAction returns the most urgent transaction, or nil.
 func (p *planner) findAction(ctx context.Context, reader contract.Reader) (*action, error) {
-	state, err := reader.ReadState(ctx, p.verifier)
+	state, err := reader.ReadState(ctx, p.Verifier)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +105,7 @@ func (p *planner) reportFork(ctx context.Context, state *contract.State, fork *c
 // Without one, isCurrent says whether the verifier would accept the latest round.
 func (p *planner) followChain(ctx context.Context, v *view) (due *action, isCurrent bool, err error) {
 	termIndex := slices.IndexFunc(v.terms, func(term client.Term) bool { return term.CommitteeHash == v.state.CommitteeHash })
-	if due, err = p.challengeHandovers(ctx, v, termIndex); due != nil || termIndex < 0 {
+	if due, err = p.auditor.challengeHandovers(ctx, v, termIndex); due != nil || termIndex < 0 {
 		return due, false, err
 	} else if err != nil {
 		p.warn("the verifier's last handover could not be compared with the oracle's", "error", err)
@@ -131,15 +120,13 @@ func (p *planner) followChain(ctx context.Context, v *view) (due *action, isCurr
 	switch {
 	case target.CommitteeHash != v.state.CommitteeHash:
 		return nil, false, nil // The successor has no round yet.
-	case isLastTerm && target.Incarnation < v.state.Incarnation:
-		return nil, false, nil // The oracle's nodes are behind the verifier.
-	case target.Round >= v.state.Round && target.Incarnation >= v.state.Incarnation:
-		if due, err = p.compareHistory(ctx, v, target); due != nil || err != nil {
+	case isLastTerm || target.Round >= v.state.Round:
+		if due, err = p.auditor.compareTip(ctx, v, target); due != nil || err != nil {
 			return due, false, err
 		}
 	}
 	if isLastTerm {
-		return nil, true, nil
+		return nil, target.Incarnation == v.state.Incarnation, nil
 	}
 	next, err := p.source.GetCommittee(ctx, target.NextCommitteeHash)
 	if err != nil {
@@ -150,82 +137,10 @@ func (p *planner) followChain(ctx context.Context, v *view) (due *action, isCurr
 	return due, false, err
 }
 
-// compareHistory returns submitHistory if target follows a restart, is far newer than the verifier's tip, or does not descend from it.
-func (p *planner) compareHistory(ctx context.Context, v *view, target contract.SignedHeader) (*action, error) {
-	isRequired := target.Incarnation > v.state.Incarnation ||
-		len(p.policy.Pairs) == 0 && !target.IsHandover() && target.TimestampMs/1000-int64(v.state.Time) > int64(keepAliveAge/time.Second)
-	if !isRequired {
-		if p.auditedTip != nil && v.state.IsTip(p.auditedTip) {
-			return nil, nil
-		}
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, auditTimeout)
-		defer cancel()
-	}
-	ancestor, err := p.source.getFirstHeader(ctx, target.CertifiedHeader, v.state.Round)
-	switch {
-	case err != nil && isRequired:
-		return nil, err
-	case err != nil:
-		p.warn("the verifier's newest round could not be compared with the oracle's", "round", v.state.Round, "error", err)
-		return nil, nil
-	case !v.state.IsTip(&ancestor.Header):
-		p.metrics.diverged.Set(1)
-		p.warn("the verifier has accepted a round that is not in the oracle's chain", "round", v.state.Round)
-	case !isRequired:
-		p.auditedTip = &ancestor.Header
-		return nil, nil
-	}
-	calldata, err := contract.EncodeHistory(target, &ancestor.Header, ancestor.proof)
-	return newAction("history", target.Round, calldata, err)
-}
-
-// challengeHandovers returns challengeHandover if the verifier has retired a committee with another header than the oracle's chain.
-// termIndex is that of the verifier's committee, or -1.
-func (p *planner) challengeHandovers(ctx context.Context, v *view, termIndex int) (*action, error) {
-	p.metrics.diverged.Set(0)
-	if termIndex < 0 && v.state.Round > v.header.Round || v.state.CommitteeHash == p.auditedCommittee {
-		return nil, nil
-	}
-	terms := v.terms[max(0, len(v.terms)-maxChallengedTerms):]
-	if termIndex >= 0 {
-		terms = v.terms[max(0, termIndex-1):termIndex]
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, auditTimeout)
-		defer cancel()
-	}
-	for _, term := range slices.Backward(terms) {
-		handoverHash, err := v.reader.ReadChallengeableHandover(ctx, p.verifier, term.CommitteeHash, time.UnixMilli(v.header.TimestampMs))
-		if err != nil {
-			return nil, err
-		}
-		if handoverHash.IsZero() {
-			continue
-		}
-		// This is the latest round if the committee is still active.
-		last, err := p.source.getHandover(ctx, v.header, term.CommitteeHash)
-		if err != nil {
-			return nil, err
-		}
-		if last.Hash() != handoverHash {
-			p.metrics.diverged.Set(1)
-			p.warn("the verifier has followed a handover that is not in the oracle's chain", "hash", handoverHash)
-			calldata, err := contract.EncodeChallenge(last)
-			return newAction("challenge", last.Round, calldata, err)
-		}
-	}
-	if termIndex < 0 {
-		p.metrics.diverged.Set(1)
-		return nil, markOracleError(fmt.Errorf("the verifier's committee %s is not in the oracle's chain", v.state.CommitteeHash))
-	}
-	p.auditedCommittee = v.state.CommitteeHash
-	return nil, nil
-}
-
 // findPaidAction returns a price update or storeKeys. While both are due, storeKeys yields to one update.
 func (p *planner) findPaidAction(ctx context.Context, v *view) (*action, error) {
 	update, err := p.findUpdate(ctx, v)
-	if err != nil || !p.policy.StoresKeys || v.state.MissingKeyCount == 0 {
+	if err != nil || !p.Policy.StoresKeys || v.state.MissingKeyCount == 0 {
 		p.keysDeferredAt = 0
 		return update, err
 	}
@@ -239,28 +154,28 @@ func (p *planner) findPaidAction(ctx context.Context, v *view) (*action, error) 
 
 func (p *planner) findUpdate(ctx context.Context, v *view) (*action, error) {
 	committee, round := v.latest.Committee, v.latest.WireRound()
-	pairIDs := make([]uint16, len(p.policy.Pairs))
-	for index, pair := range p.policy.Pairs {
+	pairIDs := make([]uint16, len(p.Policy.Pairs))
+	for index, pair := range p.Policy.Pairs {
 		id, err := evm.FindPairID(committee, pair)
 		if err != nil {
 			return nil, markOracleError(err)
 		}
 		pairIDs[index] = uint16(id)
 	}
-	storedPrices, err := v.reader.ReadStoredPrices(ctx, p.verifier, pairIDs...)
+	storedPrices, err := v.reader.ReadStoredPrices(ctx, p.Verifier, pairIDs...)
 	if err != nil {
 		return nil, err
 	}
 
 	var pairs []string
 	var isAnyDue bool
-	for index, pair := range p.policy.Pairs {
+	for index, pair := range p.Policy.Pairs {
 		p.metrics.priceTime.WithLabelValues(pair).Set(float64(storedPrices[index].Time.Int64()))
 		var result chain.Result
 		if pairIndex := committee.FindPair(pair); pairIndex >= 0 {
 			result = round.Results[pairIndex]
 		}
-		isDue, isNearlyDue := p.policy.assess(storedPrices[index], result, time.UnixMilli(v.latest.TimestampMs()))
+		isDue, isNearlyDue := p.Policy.assess(storedPrices[index], result, time.UnixMilli(v.latest.TimestampMs()))
 		if isAnyDue = isAnyDue || isDue; isNearlyDue {
 			pairs = append(pairs, pair)
 		}

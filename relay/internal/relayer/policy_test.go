@@ -89,7 +89,7 @@ func TestRelayerWithoutPairsKeepsTheVerifierFromExpiring(t *testing.T) {
 	round := f.publishRound(time.Second, "100")
 	f.mineBlock()
 	require.Equal(t, []string{"history"}, r.settle())
-	require.True(t, f.readState().IsTip(&round.Header))
+	require.True(t, f.readState().IsHeader(&round.Header))
 }
 
 func TestStaleRoundIsNotRelayed(t *testing.T) {

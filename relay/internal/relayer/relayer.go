@@ -73,7 +73,8 @@ func New(options Options) (*Relayer, error) {
 		return nil, err
 	}
 	r := &Relayer{Options: options, metrics: newMetrics(options.Registry), lastWarning: map[string]time.Time{}}
-	r.planner = &planner{source: source, policy: options.Policy, verifier: options.Verifier, metrics: r.metrics, warn: r.logWarning}
+	shared := &environment{&r.Options, source, r.metrics, r.logWarning}
+	r.planner = &planner{environment: shared, auditor: auditor{environment: shared}}
 	r.sender = &sender{options: &r.Options, metrics: r.metrics}
 	r.metrics.minBalance.Set(convertToEther(options.MinBalance))
 	return r, nil
