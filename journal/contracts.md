@@ -13,17 +13,18 @@ All figures are thousands of gas for whole transactions under Osaka, with 120 me
 | Level-order multiproof, as in the formats ([patch](variants/evm-level-order-multiproof.patch)) | 182.5 | 251.9 | 624.1 | No |
 | Depth-first multiproof, entries read from calldata, no transient writes in a direct call | 180.1 | 245.4 | 605.1 | Yes |
 | And a complete proof whose extra entries are flagged ([patch](variants/evm-flagged-complete-proof.patch)) | 180 | 245 | 601 | No |
-| Instead, a complete proof whose siblings are the other words; a faster scan of the bitmap; unchecked time arithmetic | 178 | 243.6 | 593.7 | **The result** |
+| Instead, a complete proof whose siblings are the other words; a faster scan of the bitmap; unchecked time arithmetic | 178 | 243.6 | 593.7 | Yes |
 | And the key table's address derived from a nonce in the tip's slot ([patch](variants/evm-table-address-from-nonce.patch)) | 177 | 242.1 | 592.2 | No |
+| Without the nonce, after the fixes of the [review](review-contracts.md) | 180 | 245 | 595 | **The result** |
 
-The patches change only the Solidity. Two changes were also measured alone, by removing each from the result:
+The patches change only the Solidity, and apply to the commit "Lower the gas of multiproofs". Two changes were also measured alone, by removing each before the review:
 
 | Change | 10 pairs | 100 | 400 |
 |---|--:|--:|--:|
 | No transient writes if an account calls directly | 2 | 15 | 23 |
 | The complete proof | 0 | 9 | 0 |
 
-**The result meets every target with 120 signers (173, 238, 588, and 321 for a handover). With 117 it misses two, by 1.5% and 0.6%. Real certificates have 81, and cost 229, 294, 644 and 377.**
+**The result meets every target with 120 signers (174, 239, 589, and 323 for a handover). With 117 it misses two, by 2% and 1%. Real certificates have 81, and cost 230, 295, 645 and 379.**
 A non-signer costs 1.4k, so certificates with the late votes would save 56k per update, more than all of the above.
 
 What failed:
@@ -55,6 +56,8 @@ Rounds increase per group, not globally. Otherwise anybody could censor a pair, 
 
 Each update writes the newest round, its incarnation and 15 bytes of its hash, for 2.9k. A header of a later incarnation must then prove the first header from that round on in its own history.
 The simpler rule, to submit each restart's first header and compare its `previous_round`, fails: a relayer can skip the restart that truncated, and submit only a later one.
+
+Only a fresh header becomes the tip, whichever function submits it. At first any newer one did. Old rounds could then delay a restart for 600 blocks, and a public orphan could stop a verifier that had served none of its prices.
 
 ## The caller's choice of round
 

@@ -12,7 +12,7 @@ These alternatives were compared by argument, and only the chosen ones were buil
 | How many transactions are in flight? | One, with the account's next nonce | A pipeline. One stuck update would hold up a handover, and its followers would carry old rounds |
 | What replaces a stuck transaction? | Whatever is due now, with fees a quarter higher | The same calldata, which the verifier refuses after 47 s |
 | What if the fees of a pending transaction are unknown, after a crash? | Each refusal as underpriced raises the offer, one step per second | `txpool_content`, which hosted nodes do not serve |
-| How do two relayers coordinate? | They do not. A duplicate update returns before the pairing, for 42k instead of 229k gas. A standby waits | A lock or a leader election, which is one more service that can fail |
+| How do two relayers coordinate? | They do not. A duplicate update returns before the pairing, for 42k instead of 230k gas. A standby waits | A lock or a leader election, which is one more service that can fail |
 | Which local EVM node? | anvil, from Foundry's npm package | go-ethereum's simulated backend, which would link a whole node into the relayer |
 | Which lending protocol does the test use? | Aave v3, from the bytecode in its npm package. Its own oracle contract calls the adapter | Morpho Blue, whose package has no `AggregatorV3Interface` oracle: the test would exercise a wrapper of ours, and need a second compiler |
 

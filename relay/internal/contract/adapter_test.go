@@ -147,6 +147,8 @@ func TestAdapterRefusesAWrongPairOrTooManyDecimals(t *testing.T) {
 		require.NoError(t, deploy(proof, 36))
 		requireRevert(t, "TooManyDecimals", deploy(proof, 37))
 		requireRevert(t, "InvalidProof", deploy(evm.PairProof{Pair: "ETH-USD", PairID: proof.PairID, Path: proof.Path}, 18))
+		wrappedID := big.NewInt(1<<16 + int64(proof.PairID))
+		requireRevert(t, "InvalidProof", f.send(contract.Verifier.EncodeCall("verifyPair", pair, wrappedID, proof.Path)))
 		for id := range uint16(20) {
 			if id != proof.PairID {
 				requireRevert(t, "InvalidProof", deploy(evm.PairProof{Pair: pair, PairID: id, Path: proof.Path}, 18))

@@ -3,6 +3,7 @@ package contract_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"testing"
 
@@ -210,5 +211,14 @@ func TestInnerNodeIsNoPriceWord(t *testing.T) {
 	proof.Groups, proof.Words = []int{0}, tree.ProvePrices([]int{8, 12}).Siblings
 	for _, proof.GroupCount = range []int{2, 4} {
 		requireRevert(t, "InvalidProof", f.send(f.encodeForgedProof(round, proof)))
+	}
+}
+
+func TestTruncatedUpdateHasANamedError(t *testing.T) {
+	f := newFixture(t, 11, 9)
+	update := []byte(f.encodeUpdate(f.addRound(chaintest.Options{})).Data)
+	for length := range update {
+		revert, isRevert := errors.AsType[*contract.RevertError](f.send(contract.Verifier.EncodeCall("updatePrices", update[:length])))
+		require.True(t, isRevert && revert.Name != "", "length %d: %v", length, revert)
 	}
 }

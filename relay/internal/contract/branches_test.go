@@ -1,11 +1,13 @@
 package contract_test
 
 import (
+	"math/big"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/evm"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 	"github.com/pico-markets/oracle/relay/internal/contract"
 	"github.com/pico-markets/oracle/relay/internal/evmtest"
@@ -243,6 +245,15 @@ func TestEarlierEvidenceDoesNotStopANewVerifier(t *testing.T) {
 	requireRevert(t, "OutdatedHeader", f.submitUpdate(handover))
 	require.NoError(t, f.submitUpdate(later))
 	f.requirePrice("101")
+	require.NoError(t, f.submitHandover(f.addHandover(f.newSuccessor(20))))
+	requireRevert(t, "OutdatedHeader", f.send(must(contract.EncodeChallenge(f.getSignedHeader(handover)))))
+}
+
+func TestEarlierIncarnationDoesNotStopANewVerifier(t *testing.T) {
+	f, other := newBranches(t)
+	f.addRestart(10)
+	f.deployVerifier(f.addRound(chaintest.Options{Round: 20}))
+	requireRevert(t, "OutdatedHeader", f.send(other.encodeHistory(other.addRound(chaintest.Options{Round: 15}), other.rounds[0])))
 }
 
 func TestOldRoundsDoNotDelayARestart(t *testing.T) {
@@ -279,6 +290,8 @@ func TestOrphanOfAHandoverBaseDoesNotStopTheVerifier(t *testing.T) {
 	orphan, rival := lost.addRound(chaintest.Options{IsHandoverRefused: true}), f.clone(t).addRound(chaintest.Options{Round: 9})
 	handover := f.addHandover(next)
 	tip := f.builder.Tip
+	handover.Certificate = f.builder.Restart(handover.Header.Round)
+	requireRevert(t, "InvalidHeader", f.submitHandover(handover))
 	handover.Certificate = f.builder.Restart(1000)
 	requireRevert(t, "FutureRound", f.submitHandover(handover))
 	handover.Certificate = f.builder.Restart(20)
@@ -344,5 +357,65 @@ func TestNoHandoverOrRestartVoidsAnOrder(t *testing.T) {
 	for round, expectedError := range map[*chain.Round]string{forged: "InvalidProof", base: "UnknownRound", first: "UnknownRound"} {
 		requireRevert(t, expectedError, f.send(f.encodeAncestry(contract.SubmitAncestor, latest, round)))
 		require.Error(t, settle(round).Err)
+	}
+}
+
+// encodeSummaries returns the call of submitFork for two headers without their bodies, in the given order.
+func (f *fixture) encodeSummaries(first, second *chain.Round) []byte {
+	var committeeHashes [2][32]byte
+	var summaries, certificates [2][]byte
+	for index, round := range []*chain.Round{first, second} {
+		committeeHashes[index], summaries[index] = round.Header.CommitteeHash, round.Header.AppendSummary(nil)
+		certificates[index] = must(evm.EncodeCertificate(&round.Header, &round.Certificate, f.getCommittee(round), withKeys))
+	}
+	return contract.Verifier.EncodeCall("submitFork", committeeHashes, summaries, certificates, []byte{})
+}
+
+func TestSummariesOfUpdatesProveAFork(t *testing.T) {
+	a, b := newBranches(t)
+	child, rival := a.addRound(chaintest.Options{}), b.addRound(chaintest.Options{Round: 4})
+	requireRevert(t, "NotFork", a.send(a.encodeSummaries(a.rounds[1], child)))
+	requireRevert(t, "OutdatedHeader", a.send(a.encodeSummaries(child, a.rounds[1])))
+	require.NoError(t, a.send(a.encodeSummaries(child, rival)))
+	a.requireStopped(contract.Forked)
+}
+
+func TestForkNeedsTwoValidCertificates(t *testing.T) {
+	a, b := newBranches(t)
+	unsigned := *b.rounds[1]
+	unsigned.Certificate = a.rounds[1].Certificate
+	requireRevert(t, "InvalidSignature", a.submitFork(a.rounds[1], &unsigned, nil))
+	requireRevert(t, "InvalidSignature", a.submitFork(&unsigned, a.rounds[1], nil))
+}
+
+func TestOrphanIsNoForkOfTheRestartedChain(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	orphan := f.clone(t).addPricedRound("100")
+	requireRevert(t, "NotFork", f.submitFork(orphan, f.addRestart(10), nil))
+}
+
+func TestTipThatIsAHandoverCanBeSubmittedAgain(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	handover := f.addHandover(f.newSuccessor(10))
+	require.NoError(t, f.submitUpdate(handover))
+	require.NoError(t, f.send(f.encodeHistory(handover, handover)))
+	require.Equal(t, contract.Active, f.readState().Status)
+}
+
+func TestStoppedVerifierRefusesEveryCall(t *testing.T) {
+	f, other := newBranches(t)
+	committee, round := f.builder.Tip.Committee, f.rounds[1]
+	handover, pair := f.addHandover(f.newSuccessor(10)), must(evm.NewPairProof(committee, "BTC-USD"))
+	require.NoError(t, f.submitFork(round, other.rounds[1], nil))
+	for _, calldata := range [][]byte{
+		f.encodeHandover(handover, withKeys), f.encodeHistory(round, f.rounds[0]), f.encodeSummaries(round, other.rounds[1]),
+		f.encodeAncestry(contract.ChallengeTip, round, f.rounds[0]), f.encodeAncestry(contract.SubmitAncestor, handover, round),
+		must(contract.EncodeChallenge(f.getSignedHeader(round))), must(contract.EncodeStoreKeys(committee, 4)),
+		encodeProvePriceAfter(f.encodeUpdate(round), round.Header.TimestampMs, noLimits),
+		contract.Verifier.EncodeCall("provePrice", []byte(f.encodeUpdate(round).Data), new(big.Int), noLimits),
+		contract.Verifier.EncodeCall("verifyPair", pair.Pair, new(big.Int), pair.Path),
+		contract.Verifier.EncodeCall("getUncheckedPrices", []uint16{0}),
+	} {
+		requireRevert(t, "Stopped", f.send(calldata))
 	}
 }

@@ -69,7 +69,9 @@ func TestStoredRoundsOnlyIncrease(t *testing.T) {
 	f.Time -= 5
 	require.NoError(t, f.submitUpdate(newer))
 	f.Time += 10
-	require.NoError(t, f.submitUpdate(older))
+	receipt := f.Send(f.verifier, f.encodeUpdate(older).Calldata)
+	require.NoError(t, receipt.Err)
+	require.Less(t, receipt.GasUsed, uint64(60_000), "an update without a newer result needs no pairing")
 	f.requirePrice("101")
 
 	require.NoError(t, f.submitUpdate(older, "BTC-USD", "T4-USD"), "a newer update of another group must not block this one")
