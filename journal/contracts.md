@@ -78,6 +78,12 @@ They count for one day after the handover's submission, and never beyond the 14 
 
 There is no recovery key. Whoever can choose the branch after a fork, or the committee after an expiry, can set a price.
 
+## Do the tests notice a missing check?
+
+A script removed each condition and each verifying call of the Solidity in turn: 145 mutants. The first tests let 34 survive, among them a `submitFork` that ignored its second signature.
+With the tests added for those, 13 survived, and one more got a test afterwards. By reading, eleven of the rest only replace another check's error, or need a quorum to sign a malformed vote.
+The last is the bound on a pair ID, which keeps a read out of the mappings' slots, and has no test. The assembly was not mutated.
+
 ## Not built
 
 - A cache of verified roots. The tip's 15 bytes are too few to authenticate a header, and the whole hash costs every update 5k.

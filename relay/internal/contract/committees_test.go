@@ -100,6 +100,13 @@ func TestStoredKeysReplaceThoseOfTheCertificate(t *testing.T) {
 	}
 }
 
+// A failed creation leaves its caller a 64th of the gas, which is enough to store the zero address.
+func TestStoreKeysWithTooLittleGasKeepsTheCommittee(t *testing.T) {
+	f := newFixture(t, 120, 1)
+	f.GasLimit = 4_000_000
+	requireRevert(t, "TableCreationFailed", f.send(must(contract.EncodeStoreKeys(f.builder.Tip.Committee, 120))))
+}
+
 func TestQuorumIsWeighted(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		builder := chaintest.NewBuilder(rapid.IntRange(7, 18).Draw(t, "member count"), 1, genesisTimeMs)

@@ -32,11 +32,10 @@ var sender = common.HexToAddress("0x5e4de4")
 
 // Machine executes transactions in go-ethereum's EVM, without blocks or a node.
 type Machine struct {
-	// Time is block.timestamp.
-	Time     uint64
-	config   params.ChainConfig
-	gasLimit uint64
-	state    *state.StateDB
+	// Time is block.timestamp, and GasLimit that of each transaction.
+	Time, GasLimit uint64
+	config         params.ChainConfig
+	state          *state.StateDB
 }
 
 // Receipt is the outcome of a transaction.
@@ -51,9 +50,9 @@ type Receipt struct {
 
 // NewMachine returns a machine without contracts.
 func NewMachine(rules Rules) *Machine {
-	m := &Machine{config: *params.MergedTestChainConfig, gasLimit: params.MaxTxGas}
+	m := &Machine{config: *params.MergedTestChainConfig, GasLimit: params.MaxTxGas}
 	if rules == Amsterdam {
-		m.config.AmsterdamTime, m.gasLimit = new(uint64), amsterdamGasLimit
+		m.config.AmsterdamTime, m.GasLimit = new(uint64), amsterdamGasLimit
 	}
 	m.state, _ = state.New(types.EmptyRootHash, state.NewDatabaseForTesting()) // The empty state always opens.
 	return m
@@ -81,10 +80,10 @@ func (m *Machine) Call(_ context.Context, address common.Address, calldata []byt
 }
 
 func (m *Machine) execute(address *common.Address, data []byte) Receipt {
-	header := &types.Header{Number: common.Big1, Time: m.Time, GasLimit: m.gasLimit, Difficulty: new(big.Int), BaseFee: new(big.Int)}
+	header := &types.Header{Number: common.Big1, Time: m.Time, GasLimit: m.GasLimit, Difficulty: new(big.Int), BaseFee: new(big.Int)}
 	machine := vm.NewEVM(core.NewEVMBlockContext(header, nil, &common.Address{}), m.state, &m.config, vm.Config{})
 	nonce, zero := m.state.GetNonce(sender), new(uint256.Int)
-	message := &core.Message{From: sender, To: address, Nonce: nonce, Data: data, GasLimit: m.gasLimit,
+	message := &core.Message{From: sender, To: address, Nonce: nonce, Data: data, GasLimit: m.GasLimit,
 		Value: zero, GasPrice: zero, GasFeeCap: zero, GasTipCap: zero}
 	result, err := core.ApplyMessage(machine, message, nil)
 	if err != nil {
