@@ -41,20 +41,21 @@ These were compared by argument and by the tests named in [the list of replaced 
 - A lagging endpoint's own tree was tried only after all others had failed, so a hung one stalled history for a timeout. That fallback is now part of each endpoint's attempt.
 - The formats were written from `docs/formats.md`, and matched every vector but one, whose expected lower bound was wrong.
 - A past round refreshed a stale checkpoint from whichever endpoint answered first. A lagging one won that race, and the honest round was then refused, because its committee had retired. The mock nodes had not shown it; seed 2 of the lying endpoint did.
+- The request for a base's certificate first waited a whole timeout for a hung endpoint. After the hedge of a range, that exceeded two timeouts in 1 of 150 further cases of the lying endpoint. Half of that wait was not enough, because a stale checkpoint adds a third one: 10.1 s. A range is now also hedged after half a timeout.
 - A gap before an uncertified base was `skipped`, although a node calls it `unknown`.
 - The README's engine used bounds of any age, against the liquidation rule.
 - The first live upgrade found no bug in the SDK, and one in `oracle devnet`: it rewrote an old network's genesis file with a version 2 committee.
 
 ## Size
 
-The target was an SDK that is smaller than at 9cdf2d5. It is in lines, and **misses in bytes** by 4.7%. Both versions have the same formatter settings.
+The target was an SDK that is smaller than at 9cdf2d5. It is in lines, and **misses in bytes** by 4.8%. Both versions have the same formatter settings.
 
 | `src` | Lines at 9cdf2d5 | Now | Bytes at 9cdf2d5 | Now |
 |---|--:|--:|--:|--:|
 | Formats (`chain`) | 894 | 1,359 | 41,002 | 67,856 |
-| Trust, transport, failover and API | 3,994 | 3,503 | 187,256 | 171,029 |
-| Total | 4,888 | 4,862 | 228,258 | 238,885 |
-| Minified, without dependencies | | | 75,838 | 78,998 |
+| Trust, transport, failover and API | 3,994 | 3,513 | 187,256 | 171,450 |
+| Total | 4,888 | 4,872 | 228,258 | 239,306 |
+| Minified, without dependencies | | | 75,838 | 79,133 |
 
 The deleted walks and postponed checks outweigh the new proofs, truncations and the check for retired keys. They do not also outweigh a second format with bounds and restarts, beside the first.
 The first version had 5,103 lines. One class for background tasks, one place that completes a base, and a reader that owns the shared parts brought it down.

@@ -22,7 +22,7 @@ export interface ClientOptions {
   trustExpiredCheckpoint?: boolean;
   /** How long a read of one round waits before it also asks the next endpoint. Default: 500 ms. */
   hedgeDelayMs?: number;
-  /** The timeout of each HTTP request, and how long a range or an average waits before it also asks the next endpoint. Default: 5 s. */
+  /** The timeout of each HTTP request. A range or an average also asks the next endpoint after half of it. Default: 5 s. */
   requestTimeoutMs?: number;
   /** Observes the failures that a failover hides. The name of the endpoint omits the path of its URL, which can hold a key. */
   onEndpointError?: EndpointErrorHandler;

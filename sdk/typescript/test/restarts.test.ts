@@ -171,6 +171,20 @@ test("one endpoint cannot hide the certified base from an average, or from a las
   assert.equal(last.round, 2);
 });
 
+test("an endpoint that hangs on the round of a base neither hides it nor delays it for a whole timeout", async (context) => {
+  const hangingUrl = await startMockNode(context, uncertifiedChain, {
+    intercept: ({ searchParams }) => searchParams.has("round"),
+  });
+  const getAverage = async (chainOfOther: typeof restartedChain, requestTimeoutMs: number) => {
+    const client = await resumeClient(context, restartedChain, [hangingUrl, await startMockNode(context, chainOfOther)], {
+      requestTimeoutMs,
+    });
+    return client.getAverage("OLD-USD", getTimeMs(1), getTimeMs(3), { signal: AbortSignal.timeout(requestTimeoutMs) });
+  };
+  assert.equal((await getAverage(restartedChain, 30_000)).value, "1.5");
+  await assert.rejects(getAverage(uncertifiedChain, 6000), GapError);
+});
+
 test("a gap before a base is skipped only if an endpoint has the certificate of that base", async (context) => {
   const lateBase = signRound(round1, 4, firstCommittee);
   const rounds = [round1, lateBase, signRound(lateBase, 9, firstCommittee, restart)];

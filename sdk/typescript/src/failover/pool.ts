@@ -129,8 +129,9 @@ export class EndpointPool {
   }
 
   async #runAttempts<Value>(kind: ReadKind, signal: AbortSignal, attempts: Attempts<Value>, read: Read<Value>): Promise<Value> {
-    // A range can be large, so it is hedged only after a whole timeout.
-    const hedgeDelayMs = this.verifier.endpointSet[kind === "range" ? "requestTimeoutMs" : "hedgeDelayMs"];
+    const { hedgeDelayMs, requestTimeoutMs } = this.verifier.endpointSet;
+    // A range can be large, so it is hedged later.
+    const delayMs = kind === "range" ? Math.max(hedgeDelayMs, requestTimeoutMs / 2) : hedgeDelayMs;
     const remainingEndpoints = this.listEndpoints();
     const failures: Failure[] = [];
     const polls: Promise<Success<Value>>[] = [];
@@ -146,7 +147,7 @@ export class EndpointPool {
       }
 
       const timers: Promise<"hedge" | "deadline">[] = [];
-      if (remainingEndpoints.length > 0) timers.push(sleep(hedgeDelayMs, signal).then(() => "hedge"));
+      if (remainingEndpoints.length > 0) timers.push(sleep(delayMs, signal).then(() => "hedge"));
       else if (kind !== "range" && failures.some(mayBeFinal)) timers.push(this.#waitForDeadline(signal));
       const outcome = await Promise.race([...attempts.values(), ...polls, ...timers]);
       if (outcome === "hedge") continue;

@@ -6,7 +6,7 @@ import { extractHeader, type Header, MAX_RANGE_ROUNDS, type Pairs, type Round } 
 import { ignoreEndpointError, type Source } from "../transport/endpoint.js";
 import { fetchPage, fetchRound } from "../transport/routes.js";
 import type { Snapshot } from "../trust/snapshot.js";
-import { yieldToEventLoop } from "../util/cancellation.js";
+import { runWithTimeout, yieldToEventLoop } from "../util/cancellation.js";
 import { BeforeFirstRoundError, NotPublishedError, UnknownError, UnverifiableError } from "../util/errors.js";
 import { requestFromAny } from "./hedging.js";
 import { type RoundSelection, selectResult, type Verifier } from "./verifier.js";
@@ -36,14 +36,23 @@ function computePageLimit({ trust }: Verifier, pairs: Pairs): number {
   return Math.min(MAX_RANGE_ROUNDS, Math.floor(MAX_JSON_LENGTH / Math.max(...roundLengths)));
 }
 
-/** Asks every endpoint for the certificate of the verified `base`, because the one that has served it can withhold that. */
+/** Asks all endpoints at once for the certificate of the verified `base`, because the one that has served it can withhold that. */
 function findCertifiedBase(verifier: Verifier, source: Source, base: Round, selection: RoundSelection) {
-  return requestFromAny(verifier.endpointSet, source, async (anySource) => {
+  const readBase = async (anySource: Source) => {
     const answer = await fetchRound(anySource, selection.pairs, { round: base.round });
     if (answer.round.hash !== base.hash) throw new UnverifiableError(`round ${base.round} does not have hash ${base.hash}`);
     await verifier.certificates.verifyFinal(answer.round, anySource);
     return verifier.verifyResults({ ...selection, ...answer }, anySource);
-  }).catch(ignoreEndpointError);
+  };
+  const endpointSet = { ...verifier.endpointSet, hedgeDelayMs: 0 };
+  return runWithTimeout(source.signal, endpointSet.requestTimeoutMs / 2, (signal) =>
+    requestFromAny(endpointSet, { ...source, signal }, readBase),
+  ).catch((error: unknown) => {
+    // The timeout of the caller does not show that the base is uncertified.
+    source.signal?.throwIfAborted();
+    ignoreEndpointError(error);
+    return undefined;
+  });
 }
 
 /** Verifies consecutive rounds by the proof of the last: its hash links prove the others, except for the base of a restart. */
