@@ -43,3 +43,7 @@ Both remaining runs have 99 light faulty members, whose reveals are 1.6 MB for e
 
 A reveal grew from 32 to 57 bits a pair, so the wait for withheld reveals hit its cap of a sixth of the period at 120 members and 4,000 pairs. `TestWithheldRevealsFailAtMostTwoHonestLeaders` then failed three honest leaders.
 The cap is now a quarter. The other attacks on large reveals still meet the deadline with clocks 15 s behind, at simulated price ages of up to 9.3 s in `TestRequestsForLargeRevealsCannotCauseAMissedDeadline`.
+
+The first leader also fixed its block while the only holder was still sending it 99 reveals, so that holder refused it. `TestRevealsOfOneHolderCannotDelayARound` took 9.3 s, against 2.1 s in format 1.
+A leader now waits while announced reveals keep arriving, for up to half the transfer time, which gives 2.8 s. Faulty members can cause that wait, and no timeout is longer for it.
+Beside floods of requests the first leader still fails in three of four seeds, which are the 9.3 s above.

@@ -57,7 +57,7 @@ func (e *Exchange) requestBlock(request blockRequest, holders chain.Bitmap) {
 	var transferTime time.Duration
 	if !e.pool.IsSeal() && len(e.pool.Arrivals) > 0 {
 		// While reveals keep arriving the missing ones are in transit, and copies would delay them.
-		idleAt := e.findIdleTime()
+		idleAt := e.FindIdleTime()
 		e.members.Clock.ScheduleAt(idleAt)
 		if !e.members.Clock.HasReached(idleAt) {
 			return
@@ -112,13 +112,14 @@ func (e *Exchange) NoteArrivals() {
 	e.announceHoldings()
 }
 
-func (e *Exchange) findIdleTime() time.Duration { return e.lastArrivalAt + e.members.Timing.Idle }
+// FindIdleTime returns when the own link counts as idle, unless another entry arrives first.
+func (e *Exchange) FindIdleTime() time.Duration { return e.lastArrivalAt + e.members.Timing.Idle }
 
 // RepairEntries asks neighbors for the awaited entries that were due at dueAt and are overdue. That
 // repairs packet loss and selective sending before the frozen sets can differ.
 func (e *Exchange) RepairEntries(dueAt time.Duration, awaited chain.Bitmap) {
 	m := e.members
-	repairAt := max(dueAt+m.Timing.Overdue, e.repair.dueAt, e.findIdleTime())
+	repairAt := max(dueAt+m.Timing.Overdue, e.repair.dueAt, e.FindIdleTime())
 	m.Clock.ScheduleAt(repairAt)
 	missing := awaited.Intersect(m.Others).Subtract(e.pool.Members)
 	if !m.Clock.HasReached(repairAt) || missing.Count() == 0 {

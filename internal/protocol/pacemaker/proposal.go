@@ -78,9 +78,20 @@ func (p *Pacemaker) prepareNextView() {
 	}
 	collectedAt := p.getCollectionEnd(p.view + 1)
 	p.Members.Clock.ScheduleAt(collectedAt)
-	if p.Members.Clock.HasReached(collectedAt) {
+	if p.Members.Clock.HasReached(collectedAt) && !p.isCollectingReveals(p.view+1) {
 		p.prepareBlock(p.view + 1)
 	}
+}
+
+// isCollectingReveals reports whether announced reveals are missing and still arriving at the leader of view. Their only holder
+// would refuse a block without them. The wait takes up to half of the transfer time that the view's timeouts include.
+func (p *Pacemaker) isCollectingReveals(view uint32) bool {
+	if p.Pool.IsSeal() || p.getView(view).prepared != nil || p.Pool.Members.Contains(p.Exchange.Announced) {
+		return false
+	}
+	endAt := min(p.Exchange.FindIdleTime(), p.getCollectionEnd(view)+p.Members.GetRevealTransferTime()/2)
+	p.Members.Clock.ScheduleAt(endAt)
+	return !p.Members.Clock.HasReached(endAt)
 }
 
 // prepareBlock fixes the block of all entries for view. A reveal that arrives later is in no timely member's frozen set,
@@ -155,7 +166,7 @@ func (p *Pacemaker) proposeIfDue() {
 		block := p.Pool.GetBlock(notarization.BlockHash)
 		p.Router.ForwardNotarization(notarization.Message)
 		p.propose(block, p.Exchange.Spread(block))
-	case notarization == nil || p.Agreement.IsNullified(p.view-1):
+	case (notarization == nil || p.Agreement.IsNullified(p.view-1)) && !p.isCollectingReveals(p.view):
 		state := p.prepareBlock(p.view)
 		p.propose(state.prepared, state.isRelayed)
 	}
