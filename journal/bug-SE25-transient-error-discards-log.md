@@ -8,7 +8,7 @@
 
 **Cause.** The first step replaced the unreadable log.
 
-**Fix.** It is replaced only when the member signs again. Until then it is still current, so a restart on a working disk finds it intact.
+**Fix.** It is replaced only when the member signs again, or [enters a restart](recovery-without-forensics.md#an-unreadable-log). Until then it is still current, so a restart on a working disk finds it intact.
 Failing the start instead would have made SE10 true of every file of the log.
 
 **Cost.** The node reads the log again only at a restart.

@@ -33,6 +33,19 @@ The node refuses a hash other than that of its current committee, and ignores an
 
 The override also asked each `--url` for later rounds. `restore` fetches them instead, and an overlooked round is now an orphan and no fork.
 
+## An unreadable log
+
+A log that fails with EIO counts as lost, but its files stay until the member signs, so that a start on the repaired disk finds it intact ([SE25](bug-SE25-transient-error-discards-log.md)).
+The driver took "signs" to mean any record other than a start record. With restarts that was wrong: the promise of an entered restart is a start record, and the member's entry left
+without it. The repaired disk would then have shown an intact log that lacked the promise. This was found by reading, and never in a run.
+
+| Option | Result |
+|---|---|
+| Replace the log at once | Not built. One transient error on a third of the weight would again need the operators |
+| Postpone only start records without an entered restart | Chosen. No message of the member depends on those |
+
+`wal.Create` had a fault of the same kind: it took a failed `stat` for the absence of a log, and could have put the initial log over a used one.
+
 ## VM generations
 
 A resumed memory snapshot should count as a start. The one interface for processes that I found is `vm_generation_counter` in the VMClock device, from a
@@ -62,3 +75,39 @@ Four validators with five streams each and 4,000 pairs were restarted in turn at
 
 I first attributed the remaining rounds to the machine's load, which was low. In the one that was inspected, four rounds after a restart, the report of another, healthy member was not counted,
 as in [KP14](bug-KP14-healthy-members-uncounted.md). A committee of four has no spare weight while one member warms up, and no signal can predict a second fault.
+
+### With bounds
+
+I expected bounds to end the remaining losses. They ended the loss of estimates, and showed another one: with bounds, `ok-to-stop` never passed, in 2 of 2 runs of 90 s.
+It listed about 60 of the 4,000 pairs, and was right. Two of the four members have the simulated vendor with narrow spreads. A bound needs over half of the weight,
+so without one of those two, the widest remaining report decides it. Those thin pairs went from 7 to 50 bps to 51 to 73 bps, past the tolerance.
+With seven members and 1,000 pairs, the command listed 17. No order or pace of restarts helps, because the member's absence alone has this effect.
+
+| Option | Result |
+|---|---|
+| One allowance, `--max-lost-pairs` | It also accepts as many pairs that lose their bounds beside a member that warms up |
+| Ignore the loss of firm prices | Not built. Consumers of firm prices would lose pairs without anyone's decision |
+| A separate `--max-uncertain-pairs`, 0 by default | Chosen |
+
+The same workload, with the default `max_clock_skew` and an allowance of 100 pairs, on 32 cores at a load of 70 to 150:
+
+| Run | Rounds | Skipped | Rounds with a pair without bounds | Firm pairs before | Fewest firm pairs | Rounds between restarts |
+|--:|--:|--:|--:|--:|--:|---|
+| 1, with one allowance | 67 | 0 | 0 | 3,982 | 3,908 | 9 to 13 |
+| 2 | 69 | 0 | 0 | 3,972 | 3,917 | 10 to 13 |
+
+A restarted member needs 8 to 10 s for estimates of all 4,000 streamed pairs. A healthy member went uncounted once in these runs, outside a restart.
+Within one, that would still have cost most pairs for a round.
+
+## A power loss with absent members
+
+A quorum that lacks a member waits 2 s from its start before it restarts. I first took the skipped rounds for a defect. The quorum cannot know that its logs are current,
+and the absent member may be one handshake away with later rounds, which an earlier restart would truncate. A host without power refuses no connection, so no signal ends the wait sooner.
+With all members back there is no wait, and at a period above 2 s the wait only delays the first round.
+
+## Runs on real processes
+
+All runs shared 32 cores at a load of 60 to 170. Clusters have 4 or 7 members, and a recorder reads every node about 300 times a second. Each seed injects six faults, at a random write
+of the log, except for the rolling restart and the bare quorum. The seeds do not fix the timing.
+
+RESULTS

@@ -19,4 +19,5 @@ The faults stay. Their expected result changed from "the log is recognized" or "
 | `TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted` | Two processes with one key | `TestMemberThatMeetsTheCopyFirstKeepsOneProcessAndReportsBoth` |
 
 Two things are weaker. `TestStatusReportsAStalledWriteOfTheLog` sets the start time of a write, because the files on which its predecessors blocked a real one are gone.
-The networks of `test` and `test/operations` have a `max_clock_skew` of 1 s and 2 s instead of 15 s, because a lost log now costs twice that time. This also shortens their staleness limit.
+The tests that lose logs on a third of the weight have a `max_clock_skew` of 1 s (`TestDiskFaults...` in `test`) or 2 s (`recovery_test.go` in `test/operations`), because such a loss costs twice that time.
+The flag `-default-skew` gives them the default of 15 s, which every other test has.
