@@ -18,6 +18,8 @@ The faults stay. Their expected result changed from "the log is recognized" or "
 | `TestRollingUpgrade`, `TestUpgradeFromProtocol1` | An upgrade during a round | `TestUpgradeDuringARound`. No earlier release has this protocol, so `TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice` uses one binary |
 | `TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted` | Two processes with one key | `TestMemberThatMeetsTheCopyFirstKeepsOneProcessAndReportsBoth` |
 
+`TestStatusReportsUnreadableNewestRounds` moved from `internal/node` to `internal/store`. Its link to `/proc/self/mem` has the size 0, which the store now takes for a file without rounds, so the store's read hook injects the error.
+
 Two things are weaker. `TestStatusReportsAStalledWriteOfTheLog` sets the start time of a write, because the files on which its predecessors blocked a real one are gone.
 The tests that lose logs on a third of the weight have a `max_clock_skew` of 1 s (`TestDiskFaults...` in `test`) or 2 s (`recovery_test.go` in `test/operations`), because such a loss costs twice that time.
 The flag `-default-skew` gives them the default of 15 s, which every other test has.
