@@ -188,7 +188,7 @@ func (r *round) buildBlock(height uint64, members chain.Bitmap, preferred [][]by
 		}
 		hash = seal.Hash()
 	} else {
-		if r.seal == nil {
+		if r.seal == nil || !r.tip.HasHistory() {
 			return nil
 		}
 		var reveals []*chain.Reveal

@@ -56,6 +56,9 @@ func (m *machine) serveForgedRound(job replica.SyncJob) {
 	} else if stored, err := m.node.History.RoundAtHeight(height); err == nil {
 		tip = m.buildTip(stored)
 	}
+	if !tip.HasHistory() {
+		tip = *tip.ContinueFormat1()
+	}
 	committee := tip.Committee
 	everyone := chain.NewBitmap(len(committee.Members))
 	for member := range committee.Members {
