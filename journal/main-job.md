@@ -1,0 +1,42 @@
+# The main job on real processes
+
+## Problem
+
+Interval fusion, the certified bounds, the fence, the store of format 2, the SDK and the liquidation rule had each been tested alone. `upgrade-freeze-short` runs them together:
+120 validators upgraded in place from 9cdf2d5, the freeze with clocks up to 15 s off, and a fall of 30% with spreads of 150 bps, while the example engine re-margins 2,000,000 accounts.
+
+## Every run
+
+All ran on one machine of 32 cores, which other tests shared. No run had a wrong price, a wrong bound or a wrongful liquidation.
+
+| Scenario | Load average | Wait for a core in a period, p99 | Rounds | Price age p50 / p99, ms | Missed liquidations | Result |
+|---|--:|--:|--:|---|--:|---|
+| `upgrade-freeze-short` | 120 | 33 s | 14 of 14 | 383 / 35,945 | 743,332 | One late round. The streams expired in two rounds, which had no estimate |
+| The same | 70 to 130 | 23 s | 14 | 1,324 / 14,164 | 18,785 | `inclusion`: one pair of one round, after 20 members had been late |
+| The same | 120 to 200 | 33 s | 14 | 1,087 / 22,510 | 35,161 | `inclusion`: one pair of one round, after 10 members had been 226 to 568 ms late |
+| The same, while the other tests paused | 40 to 65 | 10 s | 14 | 522 / 3,056 | 13,143 | **Passed** |
+| `market-crash-wide` | 110 | 6 s | 16 of 24 | 1,836 / 23,777 | 655,943 | 15 missed deadlines |
+| The same | 65 to 125 | 6 s | 19 | 1,221 / 15,796 | 613,702 | 10 missed deadlines |
+| The same, while they paused | 35 | 3 s | 24 | 435 / 935 | 78,138 | **Passed** |
+| `market-crash-dispersed` | 110 to 130 | 6 s | 19 of 24 | 4,488 / 19,440 | 359,180 | 15 missed deadlines |
+| The same, as they resumed | 35 to 70 | 5 s | 24 | 972 / 4,655 | 178,852 | 5 nodes served one round 0.6 s late |
+
+With 16 validators, both crash scenarios passed. No limit of these three scenarios was changed. One criterion was, [for a reason of its own](lab-measurement.md#criteria-that-real-restarts-and-overload-corrected).
+
+## What the runs showed
+
+- **A crash is the peak load.** Every book then changes many times a second, and a validator's CPU time rises from 1.5% to 9% of a core. 120 validators and their vendors need about 13 cores,
+  just when prices matter. A validator that cannot keep up abstains, because its quotes expire.
+- **A late member costs single pairs.** In the freeze, a thin pair has estimates from barely a quorum. A few members that miss the grace interval then remove its result.
+- **A missed liquidation is mostly a short delay.** The passed runs have none at 200 bps. Bounds of 75 bps to each side hold back the accounts that are insolvent by 50 to 150 bps, for about one round of the fall.
+- **Wrong guess:** that the first run's rounds without bounds came from the fusion of fast, wide books. Their reason was `no_sources`, and the validators' logs show expired streams.
+  The same rounds were 98% to 100% bounded in the three later runs.
+
+## The other scenarios
+
+They had never run with the fence. Scaled to 15 or 16 validators, these passed: `disks`, `kill-all`, `crashed`, `clock-skew`, `rotating-pauses`, both `storm-pause`, both `byzantine-all`, four of `partition-*`,
+all six `rotate-*`, and the market's except [`market-frozen-vendors`](bug-SO282-lying-third-widens-bounds.md) and `market-manual`. That one had four late members in its first round, and so one pair without an estimate.
+
+`oracle-check` ran its short schedule with 11 validators and an upgrade from 9cdf2d5, without clock, disk or network faults. With seed 1, two rounds of 3 s were late at a load average of 120.
+Seed 2 found that a Byzantine member of the test panicked when it forged a round after one of format 1. Every other row with a case held, except the three on coverage.
+Release 9cdf2d5 fails those too: with seed 1 it lacks 5.1% of the results of `coverage` and 2.0% of `cold-start`, against 4.8% and 4.1% now.
