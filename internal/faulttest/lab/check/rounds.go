@@ -223,6 +223,17 @@ func (c *checker) indexByHeight() map[uint64]*round {
 	return rounds
 }
 
+// indexBySealHeight maps the seal height of each round in the chain to it, even if the round is uncertified.
+func (c *checker) indexBySealHeight() map[uint64]*round {
+	rounds := map[uint64]*round{}
+	for _, r := range c.rounds {
+		if r.link != nil {
+			rounds[r.link.Header.Height-1] = r
+		}
+	}
+	return rounds
+}
+
 // getCommitteeAt returns the committee that follows the newest round served by time at.
 func (c *checker) getCommitteeAt(at time.Duration) *scenario.Committee {
 	committee := c.plan.Committees[0]

@@ -96,12 +96,7 @@ func (c *checker) checkSecrecy() {
 			releases[key] = append(releases[key], step)
 		}
 	}
-	rounds := map[uint64]*round{}
-	for _, r := range c.rounds {
-		if r.link != nil {
-			rounds[r.link.Header.Height-1] = r
-		}
-	}
+	rounds := c.indexBySealHeight()
 	for key, steps := range releases {
 		r := rounds[key.height]
 		if r == nil {
