@@ -90,7 +90,7 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	require.NoError(t, err)
 	var timeline verify.Timeline
 	require.NoError(t, json.Unmarshal([]byte(text), &timeline))
-	require.Len(t, timeline.Faults, len(deployment.Faults))
+	require.Len(t, timeline.Faults, len(deployment.Faults)+1, "with the lost log of the wipe beside the Byzantine fault")
 	require.Equal(t, [][]string{{"validator-2"}, {"standby-9"}}, [][]string{timeline.Departing, timeline.Joining})
 	for _, promise := range []string{verify.ExitProbe, verify.LockProbe, verify.BundleProbe, verify.LimitsProbe,
 		verify.ForeignNetworkProbe, verify.RetiredKeysProbe} {
