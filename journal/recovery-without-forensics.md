@@ -110,4 +110,22 @@ With all members back there is no wait, and at a period above 2 s the wait only 
 All runs shared 32 cores at a load of 60 to 170. Clusters have 4 or 7 members, and a recorder reads every node about 300 times a second. Each seed injects six faults, at a random write
 of the log, except for the rolling restart and the bare quorum. The seeds do not fix the timing.
 
-RESULTS
+| Run | Settings | Clusters | Failed |
+|---|---|--:|--:|
+| Disk faults, handovers, power loss, rolling restart; seeds 20 to 35 | 500 ms, 100 pairs | 112 | 1 |
+| The same, seeds 300 to 309, after the fix below | 500 ms, 100 pairs | 70 | 0 |
+| Rolling restart, 72 further seeds | 500 ms, 100 pairs | 72 | 0 |
+| Disk faults, seeds 50 to 53 | 1 s, default skew | 8 | 1 |
+| The same, after the fix below | 1 s, default skew | 8 | 0 |
+| Rolling restart and power loss, seed 41 | 30 s, 400 pairs | 2 | 0 |
+
+The first two rows run the disk faults with a `max_clock_skew` of 1 s, and all else with the default. No run gave a round two values or a false `skipped`.
+
+- **A loss came back.** A member lost its log, voted again for 13 rounds, and counted as lost again after a crash of all members. With two new losses, the network then waited for its operators.
+  Its log still held the horizon of the loss, which only the peers' answers had lowered. The short skew had hidden this. A member's first vote now ends the logged loss.
+- **One pair had no price in one round** of a rolling restart of four members, with the reason `too_few_reveals`, while one member was stopping. So one of the other three had abstained.
+  The cause is not traced: it did not recur, and 12 seeds with every report logged showed no abstention at all. The test now prints the reports.
+- **A dropped handover raised no fork alarm,** because the store took the later committee's rounds for truncated ones. `TestForkRaisesTheAlarmAndIsResolved` found it.
+- **A base that hands over has an unmarked history leaf,** because its successor starts no incarnation. An earlier run failed on the test's own assumption to the contrary. The SDKs now remember such a term.
+
+The tests had mistakes too. A flipped last byte no longer damaged a round, because records of format 2 end in padding.
