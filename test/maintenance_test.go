@@ -53,7 +53,8 @@ func TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice(t *testing.T) {
 			require.NotNil(c.t, round, "round %d is %s", number, code)
 			for pair, price := range round.Prices {
 				if price.Status != schema.StatusPriced {
-					c.t.Fatalf("%s in round %d is %s; reports by member: %v", price.Pair, number, price.Reason, c.describeReports(number, pair))
+					c.t.Fatalf("%s in round %d is %s; reports by member: %v",
+						price.Pair, number, price.Reason, c.describeReports(number, pair))
 				}
 			}
 		}
