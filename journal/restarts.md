@@ -65,6 +65,7 @@ The first workload truncated a chain in 5 of 12,000 seeds. `drawTruncation` rais
 | 444 | A node could not rewind to the first handover, because no store holds the genesis committee | Take it from the genesis | `TestHolderTruncatesToTheFirstHandover` |
 | 11117 | A node had jumped onto a dropped branch, and the base lay in its gap | Rewind to before the jump | `TestNodeThatHasJumpedOntoADroppedBranchRejoins` |
 | 21800 | A restart that only the log held was restored at the start, and not once its base was fetched again | Restore it with each new tip | `TestLoggedRestartAppliesOnceItsBaseIsFetchedAgain` |
+| 64281 | Members of a restart adopted an earlier one, which dropped the base of their own. They never linked that base again | Leave the dropped branch | `TestMemberLeavesAnEarlierRestartThatDroppedTheBaseOfItsOwn` |
 | 3291 | A node whose tip was a handover reported an orphan as a fork | Only a dropped handover is a fork | `TestRoundThatARestartHasDroppedBeforeAHandoverIsNoFork` |
 | 7110, 11529 | One timeout doubled throughout an outage, and then delayed its end by minutes | One backoff per fenced member, counted only if a restart can unfence it | `TestTimeoutsOfAnOutageDoNotDelayItsEnd` |
 
@@ -85,4 +86,4 @@ Rollbacks keep it: `TestCorrectionBeforeTheFirstSignatureRaisesTheFence` shows a
 The search of the base rule runs each honest member alone, through the real signing code and a power loss, and then combines any three outcomes whose votes allow the certificates that they saw.
 That avoids the product of their states. With three views it takes 2.5 minutes on a loaded machine.
 It reports a lost round if the base rule counts a third instead of a quorum, if the complete block is no ballot, or if a restart's ballot is not logged.
-It does not cover the fence, unequal weights or the timers. After the last fix, 60,000 random seeds with 6,294 truncations violated no invariant. Nobody else has reviewed these rules yet.
+It does not cover the fence, unequal weights or the timers. Seeds 0 to 59,999, with 6,294 truncations, violated no invariant before the last three fixes. The next 5,000 found seed 64281, so more defects of liveness are likely. Nobody else has reviewed these rules yet.

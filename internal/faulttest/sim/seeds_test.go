@@ -40,6 +40,16 @@ func TestFixedSeeds(t *testing.T) {
 	}
 }
 
+// In this seed, two members that have entered restart 8 adopt restart 6, which drops the base of restart 8.
+func TestMemberLeavesAnEarlierRestartThatDroppedTheBaseOfItsOwn(t *testing.T) {
+	result, err := Run(Generate(64281, 0))
+	require.NoError(t, err)
+	require.Nil(t, result.Violation)
+	require.Len(t, result.Restarts, 2, "the workload has changed: find another seed")
+	require.Less(t, result.Restarts[0].BaseRound, result.Restarts[1].BaseRound)
+	require.Greater(t, result.TruncationCount, 3)
+}
+
 func TestFixedSeedsWithLargerCommittees(t *testing.T) {
 	runSweep(t, Sweep{SeedCount: 8, MemberCount: 31})
 }

@@ -192,8 +192,9 @@ func (r *Replica) adoptBase(decision *restart.Ballot) bool {
 			transcript = r.current.pool.FindTranscript(header)
 		}
 		r.publish(Published{Round: base, Transcript: transcript})
+	// The adoption of an earlier restart has truncated the chain that the base was linked to.
 	default:
-		return false
+		return r.leaveDroppedBranch(header)
 	}
 
 	// The next committee may already continue from the handover's own certificate, in the header's incarnation.
