@@ -7,113 +7,76 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
-| [CL42](bug-CL42-pending-check-repeats-fork.md) | A pending check repeated the alarm after the recovery from a fork | partly fixed. After a fork, the user must delete the `pending` field of a TypeScript checkpoint. | `TestPendingChecksOfADeletedCheckpointAreDiscarded` (`client`); expected failure: "known: a pending check repeats the alarm ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
-| [CL70](bug-CL70-proxy-hides-branch.md) | Behind a proxy, a read by round moved a client to the other branch | partly fixed. After a fork, a load balancer or cache that mixes both branches can serve the other one's price for a round of the current committee that precedes the client's checkpoint. | `TestCachedBranchCheckHidesNoForkFromAHistoryRead`, `TestLoadBalancerHidesNoBranchOfARoundAfterTheCheckpoint` (`client`); "a cached branch check ...", "a load balancer hides no branch ..." (`sdk/typescript/test/hidden-branches.test.ts`, `hash-links.test.ts`); expected failures: `TestKnownLoadBalancerHidesTheBranchOfARoundBeforeTheCheckpoint`, "known: a load balancer ..." |
-| [CL90](bug-CL90-hung-fork-check-stalls-command.md) | One endpoint's hung fork check stalled a command | partly fixed. If an endpoint hangs, and no other one has the round of an open fork check, a command waits for its `--timeout`. | `TestHungEndpointDoesNotStallCompleteForkChecks` (`client`), "a hung endpoint does not stall ..." (`sdk/typescript/test/hidden-branches.test.ts`); expected failure: `TestKnownHungEndpointStallsAForkCheckThatNoOtherCanConfirm` |
 | [CL103](bug-CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | open. At a validator's request limit, each history reader without keep-alive, as behind a default nginx, delays the latest price on a new connection by 1 ms. | expected failure: `TestKnownReadsOnNewConnectionsDelayOtherRequests` (`internal/api/httpserver`) |
-| [CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | partly fixed. If neither the checkpoint nor any endpoint shows the retirement, the forged rounds still pass. | `TestStaleCheckpointHidesNoRetirement` (`client`); "a stale checkpoint hides no retirement ..." (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownRetiredKeysForgeHistoryIfNoEndpointShowsTheHandover` |
-| [CL131](bug-CL131-failed-refresh-admits-retired-keys.md) | After a failed refresh, retired keys forged past rounds | partly fixed. After a slow refresh, a read waits only until `HedgeDelay` after the start of the next one, so forged rounds can pass until a hung request has timed out and a new one has shown the handover. | `TestUnansweredRefreshIsRepeated`, `TestStaleAnswerDoesNotDelayTheNextRefresh` (`client`); "an unanswered refresh is repeated", "a stale answer does not delay ..." (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownHungRefreshOutlastsAnOutage` |
-| [CL205](bug-CL205-http2-couples-history-and-latest.md) | Over HTTP/2, reads of history stopped reads of the latest price | partly fixed. Reads of history that saturate the client's own link can still make a latest read time out. | `TestReadsDoNotShareAnHTTP2Connection` (`client`); expected failure: `TestKnownHistoryOnASaturatedLinkStopsALatestRead` |
-| [CL206](bug-CL206-sequential-checks-stall-history.md) | A faulty endpoint's postponed checks stalled history at an honest one | partly fixed. Hundreds of open checks still delay the first read of history at a distant endpoint by more than a timeout. | `TestManyPostponedChecksDoNotStallHistory` (`client`); "a read of history sends its postponed checks concurrently" (`sdk/typescript/test/required-checks.test.ts`); expected failure: `TestKnownHundredsOfPostponedChecksDelayHistory` |
-| [CL225](bug-CL225-hung-proof-outlasts-a-deadline.md) | an endpoint with hung history stalled every last price | partly fixed. If an endpoint hangs after the first page of a last price's proof, the read waits a request timeout, and fails with a shorter deadline. Long proofs of several pairs run one page at a time. | `TestHungFirstPageOfAProofIsHedged`, `TestShortProofsOfLastPricesRunConcurrently` (`client`); "a hung first page ..." (`sdk/typescript/test/last-price.test.ts`); expected failure: `TestKnownHungProofOfALastPriceOutlastsAShortDeadline` |
-| [CL260](bug-CL260-first-pages-saturate-a-slow-link.md) | concurrent last prices fail on a slow link, with healthy endpoints | open. On a link of about 2 Mbit/s or less, some of 30 concurrent stale last prices fail as unavailable. | the expected failure `TestKnownFirstPagesOfAllPairsAndEndpointsRunConcurrently` (`client`), which counts the concurrent pages |
-| [CL261](bug-CL261-one-lost-request-fails-queued-pages.md) | one lost request fails every queued page in TypeScript | open. If a page of the smallest size times out at the only endpoint, every read that is queued behind it fails, although the endpoint is healthy. | the expected failure "known bug: one lost request fails all queued pages" (`sdk/typescript/test/header-pages.test.ts`) |
-| [CL262](bug-CL262-probe-restores-a-hung-endpoint.md) | a probe restores an endpoint with hung history during a proof's first page | open. Beside a preferred endpoint that hangs on every old range, last prices with a deadline below the request timeout can fail repeatedly. | the expected failure `TestKnownProbeRestoresAHungEndpointDuringTheFirstPage` (`client`) |
-| [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | no fix possible. If a third of the homes are copies that first start after round 1 was due, the launch needs an override at round 0. | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog` (`internal/home`) |
+| [CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | partly fixed. Retired keys still forge rounds for a client with an older checkpoint if no endpoint shows their retirement. | `TestStaleCheckpointHidesNoRetirement` (`client`), `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`) |
+| [CL305](go-sdk-layers.md) | The last price of a pair that was delisted in format 1 is expensive | open. It loads every committee of version 1: 53 requests and 2.8 MB for 50 committees of 120 members. | `TestCostOfAReadIsIndependentOfTheLengthOfHistory` (`client`) |
 | [CO100](bug-CO100-waits-add-up.md) | with thin pairs and slow clocks, faulty members delay every round past its deadline | partly fixed. If most pairs need faulty members, which withhold commits and reveals, and the clocks are over 13 s behind, rounds are up to 1 s late, and the next can be skipped. | `TestWithheldRevealsOfMostPairsMissNoDeadlineWithSlowClocks`, `TestWaitsForCommitsAndRevealsDoNotAddUp`, and the expected failure `TestKnownWaitsForCommitsAndRevealsMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
-| [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | partly fixed. A copy of a validator can still replace its original at starting members that lack the original's address or cannot dial it, such as those that were down throughout its move. If they hold over a third of the weight, the original is suspended. | `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestReplacementOfAClosedConnectionIsPingedToo`, and the expected failure `TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted` (`internal/p2p`) |
+| [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | open. Proposed as an assumption: a key runs in one process at a time. With two, a starting member that cannot dial the original keeps the first that connects, and reports each process to the other. | `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestMemberThatMeetsTheCopyFirstKeepsOneProcessAndReportsBoth` (`internal/p2p`) |
 | [CO120](bug-CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/faulttest/sim`) |
 | [CO130](bug-CO130-three-waits-miss-the-deadline.md) | three waits added up, and the round missed its deadline | partly fixed. With clocks about 13 s or more behind, a round that waits for a commit, and then until the cutoff for reveals, still misses its deadline. | `TestPairGraceForRevealsEndsAtTheCutoff`, and the expected failure `TestKnownPairGraceAndCutoffMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
 | [CO131](bug-CO131-corrected-clock-counts-as-fast.md) | a corrected clock counts as fast until the observer restarts | partly fixed. A member whose clock stays over a period ahead reports no prices once the clocks of two thirds of the weight have each been that far ahead during that time. By reading, that ends with its correction or restart, or after 100 rounds for each further period of its lead. | `TestCorrectedClocksDoNotCountAsFast`, and the expected failure `TestKnownCorrectedClocksCountAsFastWhileTheOwnClockStaysAhead` (`internal/faulttest/sim`) |
 | [CO220](bug-CO220-own-clock-step-empties-a-report.md) | after a step of its own clock, a member reports no prices once | open. A member whose clock steps ahead by over a period reports no prices in the next round, which is `no_price` if the quorum needs that member. | expected failure: `TestKnownStepOfTheOwnClockEmptiesTheNextReport` (`internal/faulttest/sim`) |
 | [CO223](bug-CO223-delayed-statuses-hide-a-late-sample.md) | statuses that are all delayed hide a late sample | open. If every status since the members' start is delayed by over a period, a round can be priced from samples after its deadline. | expected failure: `TestKnownDelayOfEveryStatusSinceTheStartHidesALateSample` (`internal/faulttest/sim`) |
-| [KE3](bug-KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | partly fixed. A frozen quiet book can confirm a wrong vendor for up to 4 minutes. | `TestQuietQuoteIsNoSecondVendorAfterFourMinutes`, `TestAmbiguousInputsSetNoWrongPrice`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
-| [KE5](bug-KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | partly fixed. A quiet pair stays priced for up to 4 minutes; with growing sizes, for 10 minutes, or without a limit if it is pegged. | `TestConstantPriceWithGrowingSizesExpires`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE6](bug-KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | partly fixed. A lag from the start stays hidden if no current vendor has timestamps. | `TestRecoveryOfALateStreamHidesNoLaterLag`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE7](bug-KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. Two vendors that freeze a rate before a depeg, and keep their converted books active, set the price. The last vendor of a rate can support it with its own wrong direct quote. | `TestContinuedRateConvertsNoPriceWithoutADirectQuote`, `TestAmbiguousRandomCasesSetNoWrongPrice`, `TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote` (`internal/feed`) |
-| [KE8](bug-KE8-freeze-before-sample.md) | vendors that freeze just before a sample outvote a move | partly fixed. For one round, they still outvote a jump by a factor over 3, or a vendor that has flapped or shown the same move. | `TestBooksThatFreezeJustBeforeASampleDoNotOutvoteAFall`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE9](bug-KE9-outvoted-vendor-ignored.md) | a vendor that is wrong on many pairs cannot show a real move | partly fixed. A real move is ignored if it repeats a refuted one, or resembles the noise or the wild outliers of that vendor. | `TestQuietBooksDoNotOutvoteAVendorThatIsWrongOnOtherPairs`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE11](bug-KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | open. Two active vendors that are wrong together set the price; dispersed venues and last trades can be over 50 bps off. | `TestAmbiguousInputsSetNoWrongPrice`, `TestKnownMedianOfDispersedVenuesIsOver50BpsOff`, `TestKnownLastTradesMissALaterMove` (`internal/feed`) |
-| [KE12](bug-KE12-early-round-looks-fresh.md) | A round that was certified early later looked fresh to the SDKs | partly fixed. A client and a node that both first see such a round at its date still take its old prices for fresh. | `TestRoundThatWasVerifiedEarlyIsStaleAtItsSampleTime`, `TestKnownEarlyRoundIsFreshForANewClient` (`client`); "a round that was verified an hour early ..." (`sdk/typescript/test/freshness.test.ts`) |
-| [KE14](bug-KE14-forged-run-stays-served.md) | a stored run of forged rounds stayed served, and could not be repaired | partly fixed. Forged rounds that release 0fe89c5 stored directly before a damaged round are served until that round is repaired. The SDKs refuse them. | `TestStoredRunOfExpiredKeysIsReplaced`, `TestForgedRunIsNotServedAfterAStart`, `TestForgedRunThatTheScrubFindsIsNotServedAfterARestart`, `TestRepairExposesAForgedRunBeforeADamagedRound`; expected failure: `TestKnownForgedRunBeforeADamagedRoundIsServedUntilTheRepair` (`internal/store`) |
-| [KE15](bug-KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | partly fixed. After a real fork, an endpoint can still serve the other branch's price if it lies, lacks the checkpoint's round, or neither attaches that round nor answers the request for it. | `TestPostponedBranchCheckSurvivesARestart`, `TestRefusedBranchCheckDoesNotBlockLaterOnes`, `TestCheckpointOfAConcurrentReadGetsABranchCheck`, `TestForkIsSavedIfNoFileCanBeCreated`, `TestNodeOfAnotherBranchThatRefusesTheCheckServesNoPrice`, `TestHistoryReadThatSkipsAheadNeedsItsBranchCheck`, `TestViewThatFailsOverToAnotherBranchReturnsNoneOfItsRounds`, `TestNodeOfAnotherBranchServesNoRoundBeforeTheCheckpoint`, `TestLoadBalancerHidesNoBranchOfARoundAfterTheCheckpoint` (`client`); `TestAnswerThatSkipsMinRoundCarriesItsHeader` (`internal/api`); "an exported checkpoint keeps a branch check ..." (`sdk/typescript/test/forks.test.ts`); expected failures: `TestKnownEndpointHidesItsBranch` (`client`), "known: an endpoint without Oracle-Min-Round ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
-| [KE16](bug-KE16-override-drops-a-round.md) | an override can drop a certified round | partly fixed. An override still forks the chain if a later round is held only by nodes or clients that it cannot ask. | `TestLaterRoundOfAPeerRefusesTheOverride` (`internal/protocol/replica`), `TestOverrideIsRefusedUnlessEveryURLAnswersWithoutALaterRound` (`internal/node`), `TestOverrideIsRefusedWhileAURLIsWritingALaterRound` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`), `TestKnownOverrideDropsARoundThatNoReachableNodeHolds` (`internal/protocol/replica`) |
-| [KE18](bug-KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term, and forged rounds of it | partly fixed. Leaked keys of a retired quorum can still forge an offline bundle of their own term, and past rounds while neither the checkpoint nor any endpoint shows their retirement ([CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md)). | `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm`, `TestRetiredKeysCannotForgeHistoryOfTheirTerm`, `TestHashLinksOfManyPagesSurviveTimeoutsAndAreFetchedOnce` (`client`); "retired keys cannot ..." (`sdk/typescript/test/forks.test.ts`, `hash-links.test.ts`); expected failure: `TestKnownRetiredKeysForgeAnOfflineBundle` |
-| [KE19](bug-KE19-halt-of-14-days.md) | after a halt of 14 days, validators exit and gateways stop following | no fix possible. After a halt or outage of 14 days, each node needs a new checkpoint or `--trust-expired-checkpoint`. | `TestKnownGatewayDoesNotResumeAfterAHaltBeyondTheAgeLimit` (`internal/gateway`) |
-| [KE20](bug-KE20-resource-exhaustion-and-hidden-rounds.md) | resource exhaustion, and endpoints that hide rounds | partly fixed. If every endpoint hides newer rounds, an older one passes as the latest until it is stale. One client's requests can delay those of others at a validator's request rate. | `TestOneAddressCannotTakeAllConnectionsOrSubscribers` (`internal/api`), `TestLatestReadAsksOtherEndpointsForAnOverdueRound`, and the expected failure `TestKnownOnlyEndpointHidesNewRounds` (`client`) |
-| [KE21](bug-KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | open. With a fast clock, or timestamps that were once ahead, the jump of one vendor unprices a pair for longer. | `TestAmbiguousInputsLeaveAHealthyPairPriced`, `TestKnownTimestampThatWasAheadLetsNoiseUnpriceBusyBooks` (`internal/feed`) |
-| [KE22](bug-KE22-healthy-coverage.md) | healthy pairs miss 99.9% priced | open. A pair without two narrow books with recent orders has no price. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`), `TestKnownThreeHealthyVendorsLeaveThinPairsUnpriced` (`internal/market`) |
-| [KE23](bug-KE23-start-without-history.md) | a start without history unprices quiet pairs | no fix possible. A pair has no price until two vendors show a new order. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
-| [KE24](bug-KE24-stream-abstentions.md) | streams and outages cause abstentions | partly fixed. A hung connection no longer expires the quotes of the others. A depeg or restart while a rate has one vendor can still unprice the converted pairs. | `TestHungConnectionExpiresOnlyItsOwnQuotes` (`internal/feed/stream`); expected failure: `TestKnownDepegWithOneVendorOfTheRateHasNoPrice` (`internal/feed`) |
-| [KE25](bug-KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot can call a delisted pair unlisted if the list of pairs is late or omits it, or in a TypeScript view or subscription of all pairs, and a gateway's alert for unpriced pairs fires in its first weekend and on holidays. A read of a lost committee by its hash starts no repair. | `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`, `TestFirstSnapshotKnowsTheDelistingsBeforeTheCheckpoint` (`client`), "a first whole round knows ..." (`sdk/typescript/test/delistings.test.ts`), `TestReadOfALostCommitteeStartsTheRepairOfItsHandover` (`internal/store`); expected failures: `TestKnownReadOfALostCommitteeStartsNoRepair` (`internal/store`), `TestKnownSnapshotCallsADelistedPairUnknownWhileTheListOfPairsHangs` (`client`), "known: a subscription to all pairs ...", and the last case of `deploy/alerts_test.yml` |
-| [KP1](bug-KP1-lost-votes-on-a-third.md) | lost votes on a third of the weight halt the chain | no fix possible. If a third of the weight loses its vote log, the network waits until operators override. | `TestKnownLostLogsOnAThirdHaltTheChain` (`internal/protocol/replica`), `TestRoundsStoredWithoutTheLogRepeatTheCount` (`internal/protocol/recovery`) |
-| [KP2](bug-KP2-early-round.md) | a round that was certified early later looks fresh | partly fixed. If a quorum's clocks are ahead together, the chain halts until that round's time, and a node that first receives the round then serves it as fresh. | `TestRoundThatArrivedAnHourEarlyIsNeverServedAsFresh`; expected failure: `TestKnownEarlyRoundLooksFreshToANodeThatReceivesItLate` (`internal/api`) |
-| [KP3](bug-KP3-old-copy-of-the-log.md) | an old copy of the vote log looks intact | partly fixed. Old logs on a third of the weight can still fork the chain if the whole home is put back from a disk snapshot, or in place, or if the old host is started again after a move. Copies of cleanly stopped nodes fork it only if no member known to the copy has the later rounds, or if their operators falsely declare a move. | `TestOldLogsOnEveryValidatorDoNotVote` (`test`), `TestCopyOfAnOpenLogIsLost` (`internal/store/wal`), `TestSnapshotOfTheDataDirectoryIsLost` (`internal/home`), `TestOldLogsOnAQuorumWaitForTheIntactMember` (`internal/protocol/replica`), `TestRestoredRoundsRevealAnOldLog` (`internal/protocol/replica`), `TestCopiedLogsOfAllMembersNeedNoOverride` (`internal/protocol/replica`), `TestOldLogsOnAQuorumWaitForTheIntactMemberWithoutATimeout`, `TestUndeclaredHostMovesResumeWithoutAnOverride`, `TestKnownOldLogsThatLookCurrentForkTheChain` (`internal/protocol/replica`), `TestOnlyAnUndeclaredCopyIsAPossibleBackup` (`internal/store/wal`) |
+| [CO300](leaders-under-attack.md) | One Byzantine member of 5% slows a LAN | open. The price age rose from about 150 ms to 600 to 1,150 ms on an overloaded machine. It is not traced. | None yet |
+| [HI8](bug-HI8-validator-lacks-the-base.md) | A validator whose checkpoint a restart has dropped lacks the base | open. Such a validator follows the restart only after `oracle restore`. | expected failure: `TestKnownValidatorWhoseCheckpointARestartHasDroppedNeedsARestore` (`internal/node`) |
+| [KE3](bug-KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | open. Proposed as an assumption: the random case is fixed, and the age shows the rest. A healthy market gives the same input: one busy book and two quiet ones at a constant price. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE5](bug-KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | open. Proposed as an assumption: the age shows the silence. A healthy market gives the same input: a quiet pair between two orders. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE6](bug-KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | open. Proposed as an assumption: a healthy market gives the same input: two timely vendors, a right clock, and one wrong vendor. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE7](bug-KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | open. Proposed as an assumption: one of two seeds is fixed. A healthy market gives the same input: a move of the asset at a constant rate, with at most one wrong vendor. | `TestKnownActiveBooksFollowAFrozenRate` (`internal/feed`), `TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote` (`internal/feed`) |
+| [KE8](bug-KE8-freeze-before-sample.md) | vendors that freeze just before a sample outvote a move | open. Proposed as an assumption: a repeated move is fixed. Books that were updated within a second still ignore a threefold jump or a flapping vendor. A healthy market gives the same input: an outlier just before the sample. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestWildOutliersInOnePairLeaveBusyBooksPriced` (`internal/feed`) |
+| [KE9](bug-KE9-outvoted-vendor-ignored.md) | a vendor that is wrong on many pairs cannot show a real move | open. Proposed as an assumption: the case has no firm price, but its bounds miss the market. A healthy market gives the same input: two quiet books beside a vendor that stays wrong. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE11](bug-KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | open. Proposed as an assumption: dispersed venues are fixed, except SO281. A healthy market gives the same input: two right vendors and a wrong one, or no move after the last trade. | `TestBoundsCoverDispersedVenues` (`internal/feed`), `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestKnownLastTradesMissALaterMove` (`internal/feed`) |
+| [KE12](bug-KE12-early-round-looks-fresh.md) | A round that was certified early later looked fresh to the SDKs | open. Proposed as an assumption: a round that was certified early has the bytes of one certified on time. | `TestEarlyRoundIsFreshForANewClientOnlyAtItsDate` (`client`) |
+| [KE19](bug-KE19-halt-of-14-days.md) | after a halt of 14 days, validators exit and gateways stop following | open. Proposed as an assumption: the gateway's expected failure is deleted. | `TestRunningGatewayDoesNotExtendAnExpiredChain` (`internal/gateway`) |
+| [KE20b](bug-KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`) |
+| [KE21](bug-KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | open. The report has bounds around the market, but is not firm. A fast clock still dates orders too early. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
+| [KE22](bug-KE22-healthy-coverage.md) | healthy pairs miss 99.9% priced | open. A pair with one narrow book now has bounds, but no firm price; one without recent orders at two vendors has no estimate. | `TestThreeHealthyVendorsBoundEveryPair` (`internal/market`), `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`) |
+| [KE23](bug-KE23-start-without-history.md) | a start without history unprices quiet pairs | open. Proposed as an assumption: books without an order since a first start are the same input as frozen ones, so the member abstains. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
+| [KE24](bug-KE24-stream-abstentions.md) | streams and outages cause abstentions | open. A depeg while a rate has one vendor still leaves its converted pairs without a price. | `TestKnownDepegWithOneVendorOfTheRateHasNoPrice` (`internal/feed`) |
+| [KE25](bug-KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot calls a pair that was delisted in format 1 unlisted, until it has loaded the old committees. | `TestDelistingsNeedNoListOfPairs` (`client`), `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`) |
+| [KP1](bug-KP1-lost-votes-on-a-third.md) | lost votes on a third of the weight halt the chain | open. Proposed as an assumption: if the quorum needs members that have lost their logs, it waits for `oracle accept-data-loss`, which can drop a round and cannot give one two values. | `TestLostLogsOfAThirdHaltTheChainUntilOperatorsAccept`, `TestMemberThatReturnsAroundAnAcceptedLossNeitherForksNorHalts` (`internal/faulttest/sim`) |
+| [KP2](bug-KP2-early-round.md) | a round that was certified early later looks fresh | open. Proposed as an assumption: a round that was certified early has the bytes of a timely one. | `TestEarlyRoundEqualsATimelyOneForANodeThatReceivesItLate` (`internal/api`) |
 | [KP4](bug-KP4-unpriced-round-after-outage.md) | the first round after an outage has no price | partly fixed. If honest members of at most a third of the weight committed before the outage ended, and the quorum needs them, that one round has no prices and can take half a period. | `TestFaultyTicksCannotSplitTheCommitsAfterAnOutage`, `TestPulseOfASkippedRoundCannotCauseNoPrice`, `TestTicksOfDisconnectedMembersCompleteNoPulse`, and the expected failure `TestCommitsOfAMinorityDuringAnOutageCostNoPrices` (`internal/faulttest/sim`) |
 | [KP5](bug-KP5-light-member-excluded-at-handover.md) | a timely light member is excluded during a committee change | partly fixed. With thousands of pairs, a flood can still keep a light new member out of its first round if the next committee is much larger than the current one. | `TestLightNewMemberCountsInItsFirstRoundAt8000Pairs`, and the expected failure `TestKnownLightMemberOfALargerCommitteeMissesItsFirstRound` (`internal/faulttest/sim`, with `-long`) |
 | [KP7](bug-KP7-minority-of-pairs-unpriced.md) | faulty members unprice up to half of the pairs while a needed member is slow | partly fixed. Faulty members can still leave up to half of the pairs without a price while a needed member is over 3 s late; at periods below 11 s or with 4,000 pairs, while it is late at all. | `TestMinorityOfPairsWaitsForALateCommit`, `TestMinorityOfPairsWaitsForAMemberWithSlowLinks`, `TestLateEntriesForAThinPairCannotCauseAMissedDeadline`, and the expected failure `TestKnownSlowMemberLeavesAMinorityOfPairsUnpriced` (`internal/faulttest/sim`) |
-| [KP8](bug-KP8-needed-member-far-behind.md) | the chain stalls while the quorum needs a member that is far behind | partly fixed. Rounds resume only after that member has fetched every missing round, which can take longer than a period. | `TestNeededMemberCatchesUp600RoundsWithinAPeriod`, and the expected failure `TestKnownCatchUpOfANeededMemberExceedsAPeriod` (`internal/faulttest/sim`); `TestStalledRoundAllowsLargeResponsesWithoutLargeTranscripts` (`internal/protocol/blocksync`) |
-| [KP9](bug-KP9-exit-after-a-long-outage.md) | a validator exits after an outage of over 14 days | no fix possible. After a halt or a clock step of over 14 days, operators must renew the checkpoint or start once with `--trust-expired-checkpoint`. | `TestKnownValidatorExitsAfterAnOutageOfOver14Days` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`) |
-| [KP10](bug-KP10-halted-handover.md) | a handover halts if the new quorum stops before its first round | open: no fix is possible after the handover, and the attempt before it failed. If a third of the new committee stops between approval and activation, the chain halts until it returns, and permanently if its keys are lost. | `TestKnownHandoverToAStoppedQuorumHalts` (`internal/faulttest/sim`) |
-| [KP11](bug-KP11-retired-keys-raise-alarm.md) | Leaked keys of a recently retired quorum raise the fork alarm | no fix possible. For 14 days, leaked keys of a retired quorum can stop a client or gateway with a fork alarm. | `TestKnownRecentlyRetiredKeysRaiseAForkAlarm` (`client`) |
+| [KP9](bug-KP9-exit-after-a-long-outage.md) | a validator exits after an outage of over 14 days | open. Proposed as an assumption: a halt of 14 days looks like isolation beside leaked keys, so nodes need a new checkpoint. | `TestKnownValidatorExitsAfterAnOutageOfOver14Days` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`) |
+| [KP10](bug-KP10-halted-handover.md) | a handover halts if the new quorum stops before its first round | open. Proposed as an assumption: the handover round drops a change whose quorum is not following. A stop after that approval, or a silent one just before it, halts the chain. | `TestChangeToAStoppedQuorumIsDropped` (`internal/faulttest/sim`) |
+| [KP11](bug-KP11-retired-keys-raise-alarm.md) | Leaked keys of a recently retired quorum raise the fork alarm | partly fixed. Leaked keys raise the fork alarm at nodes for 14 days after their term, and at a client whose checkpoint precedes their retirement. | `TestRecentlyRetiredKeysRaiseNoAlarm` (`client`), `TestSecondHandoverOfARetiredCommitteeStopsLatestValuesOnEitherBranch` (`internal/gateway`) |
 | [KP12](bug-KP12-outsiders-exhaust-resources.md) | outsiders can take a non-member's connections, and any peer can fill an uplink | partly fixed. Outsiders with 256 addresses, in many networks or in its own, can keep a non-member from connecting to a node. A faulty member's requests for stored rounds can use most of an idle uplink. | `TestOutsidersOfOneNetworkCannotRefuseOrEvictAFollower` (`internal/p2p`), `TestHistoryRequestsOfANonMemberLeaveHalfOfAnUplink` (`internal/faulttest/sim`), and in the same packages the expected failures `TestKnownOutsidersExhaustConnectionSlots`, `TestKnownHistoryRequestsSaturateAnUplink` |
 | [KP13](bug-KP13-members-saturate-a-downlink.md) | faulty members can saturate an honest member's link | no fix possible in the node. Faulty members that flood an honest member's downlink can delay it and keep its report from counting. | `TestKnownDownlinkFloodExcludesAMember` (`internal/faulttest/sim`) |
 | [KP14](bug-KP14-healthy-members-uncounted.md) | on machines, healthy members go uncounted | partly fixed. During a rolling upgrade or on a saturated core, a healthy member's report can still be left out. At 30 s and 400 pairs, a stall of up to 1 s costs a price in at most one round of 120. | `TestShortProcessStallsUnpriceAThinPairAtMostOnce`, and the expected failure `TestKnownShortProcessStallExcludesAMember` (`internal/faulttest/sim`) |
 | [KP15](bug-KP15-short-periods-miss-deadlines.md) | periods of a few seconds miss deadlines | partly fixed. At periods of a few seconds, faulty members make rounds late or skipped, and a short outage still costs two or three rounds. | `TestShortCrashUnderAttackLeavesNoBacklog`, and the expected failure `TestKnownShortPeriodMissesDeadlines` (`internal/faulttest/sim`) |
 | [KP16](bug-KP16-clock-spread-skips-rounds.md) | with honest clocks over a period apart, faulty members skip or unprice rounds | partly fixed. If honest clocks are over a period apart, faulty members can skip or unprice the first rounds after the launch or an outage. | `TestStepOfOneClockSkipsNoRoundAtAShortPeriod`, `TestRestartWithAFastClockSkipsNoRound`, and the expected failure `TestKnownClockSpreadSkipsRoundsAfterAnOutage` (`internal/faulttest/sim`) |
 | [KP17](bug-KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | partly fixed. Faulty members can leave a distant member out of a round that starts as its parent is published: at periods below 2 s, and below about 20 s if that round is late or honest clocks are over a period apart. | `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, and the expected failure `TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod` (`internal/faulttest/sim`) |
-| [KP19](bug-KP19-copy-replaces-the-original.md) | a copy of a validator replaces a paused or partitioned original | open. If two processes run with one key and cannot reach the same peers, both can sign, and the member counts as faulty. | `TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit` (`internal/protocol/replica`) |
-| [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. A member on 1 Mbit/s receives a missed round from most of its peers. Faulty members can cause repeated builds of a block, and with packet loss sometimes fail an honest leader. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/faulttest/sim`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/faulttest/sim`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`), `TestKnownSlowEntriesFailAnHonestLeader` (`cmd/oracle-sim`) |
-| [OP14](bug-OP14-late-answer-undoes-override.md) | two halts after an override | partly fixed. If a silent member returns while the overridden members finalize a new seal, and their votes are then delayed for two periods, the chain can still halt; `wait_reason` says so, and the manual has the remedy. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestPausedMemberNeitherForksNorHaltsAnOverride` (`internal/protocol/replica`), `TestOldSealThatArrivesDuringTheFinalizationOfANewOneIsDeferred` (`internal/protocol/replica`), `TestOldSealIsTakenIfNoMemberFinalizesTheNewOneInTime` (`internal/protocol/replica`), `TestKnownOldSealHaltsTheChainIfTheFinalizationOfANewOneIsDelayed` (`internal/protocol/replica`) |
-| [OP17](bug-OP17-override-creates-evidence.md) | a recovery left evidence against honest members | partly fixed. A member that is silent for two periods and returns during the overridden round can still report evidence against the overridden ones. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestRepeatedConflictDoesNotExcludeAPardonedMemberAgain` (`internal/protocol/consensus`), `TestKnownMemberThatReturnsDuringTheOverriddenRoundReportsEvidence` (`internal/protocol/replica`) |
-| [OP43](bug-OP43-override-before-handover.md) | an override of a handover round gives one round, and the network halts again | partly fixed. If the overridden round is a handover, new members that lost their votes may need a second override: if its reveals had begun, or if they start only as the override's wait ends or later. | `TestOverrideOfAHandoverRoundWaitsForTheJoiners`, `TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered`, `TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownMembersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownOverrideOfASealedHandoverHaltsTheJoiners`, `TestPendingCommitteeDoesNotProlongAnOverrideAtAPriceHeight` (`internal/protocol/replica`), `TestOverrideWaitsForPendingMembersThatCanCountItsAnswer` (`internal/protocol/recovery`) |
-| [OP73](bug-OP73-late-first-start.md) | a late first start after an upgrade or a `chown` ends in the override | no fix possible. It is a case of [CO21](bug-CO21-late-launch-from-copied-homes.md). | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog`, `TestKnownLateFirstStartOfALegacyHomeLosesItsLog` (`internal/home`) |
-| [OP75, OP80](bug-OP75-move-onto-an-earlier-home.md) | a host move onto a used home lost the current log | partly fixed. The log is still lost if the destination's log was opened after the moved one was created or last moved, or if the source has no birth times. The manual now says to copy into an empty directory. | `TestOnlyALaterClosedLogCanBeCopiedOverAnotherLog`, `TestKnownMoveOverALogThatWasOpenedLaterLosesTheLog` (`internal/store/wal`) |
-| [OP81](bug-OP81-live-backup-from-before-the-upgrade.md) | a live backup from before the upgrade counted as an original | partly fixed. Such a log now waits for every member, but is not lost. On a third of the weight it can still fork the chain if no member known to the copy has the later rounds, or if it is restored in place or on a file system without birth times, as in [KP3](bug-KP3-old-copy-of-the-log.md). | `TestOnlyAnUndeclaredCopyIsAPossibleBackup`, `TestLogOfAReleaseWithoutTheIdentityFileIsIntactAndUnconfirmedIfUsed`, `TestKnownCopyOfAnOpenLogOfAnEarlierReleaseIsNotLost` (`internal/store/wal`) |
-| [OP82](bug-OP82-opened-store-before-the-launch.md) | a command that opened the store before the launch defeated the fix of CO9 | partly fixed. The unused log of an earlier release's `init` still does not follow `storage.data_directory`: move `data/` there before the first start. | `TestInitialLogMovesAfterACommandHasOpenedTheDefaultStore`, `TestInitialLogStaysIfTheDataDirectoryLinksToTheDefaultOne`, `TestKnownUnusedLegacyLogDoesNotMoveToTheConfiguredDataDirectory` (`internal/home`) |
-| [OP102](bug-OP102-old-host-after-a-move.md) | the home that a host move leaves behind counts as intact | partly fixed. The documented move now deletes that log. If a third of the weight omits the step and starts the old hosts again, the chain can fork, as in [KP3](bug-KP3-old-copy-of-the-log.md). | `TestKnownOldLogsThatLookCurrentForkTheChain` (`internal/protocol/replica`) |
-| [OP103](bug-OP103-renewal-from-a-checkpoint-validator.md) | a checkpoint cannot be renewed from a validator that started from one | open. A validator that started from a checkpoint after a handover answers `pruned` to a client with an earlier root of trust. The manual now says to prefer a gateway. | `TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped/KnownValidatorFromACheckpointLacksEarlierHandovers` (`test`) |
-| [OP122](bug-OP122-old-copies-ignore-new-members.md) | old copies did not wait for members that joined later | partly fixed. Copies from before a change was pending can fork the chain if only its new members have the later rounds. | `TestOldLogsWaitForThePendingMembers`, `TestHostMoveDuringAPendingChangeResumesWithTheJoiners`, `TestKnownOldLogsFromBeforeAChangeIgnoreItsMembers` (`internal/protocol/replica`) |
-| [OP131](bug-OP131-move-declaration-survives-a-stop.md) | the declaration of a move survived a clean stop | partly fixed. A copy inherits the declaration of a move that has not resumed yet, if its file system has no birth times, or if its files were created within 2 s of that declaration and without their times. | `TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove`, `TestCopyWithoutFileTimesInheritsNoDeclaration`, and the expected failure `TestKnownCopyInTheSecondOfADeclarationInheritsIt` (`internal/store/wal`) |
-| [OP135](bug-OP135-upgrade-after-a-late-first-round.md) | an upgrade after the first round of a late launch counts as an old backup | open. If a third of the weight upgrades from 4f00945 with no round that was due after its first start, rounds wait for every member, or for a declared move. | the expected failure `TestKnownUpgradeAfterALateFirstStartIsAPossibleBackup` (`internal/store/wal`) |
-| [OP201](bug-OP201-override-beside-an-overdue-round.md) | an override never resumed beside a member with an overdue round | partly fixed. If a returned member holds a certificate of a lost round, and no member holds its block, the override halts until every validator's `data/wal/` is moved away and a quorum overrides again. | `TestOverrideCompletesTheOverdueRoundOfAReturnedMember`, and the expected failure `TestKnownCertificateOfALostBlockHaltsAnOverride` (`internal/protocol/replica`) |
-| [OP230](bug-OP230-member-returns-during-an-override.md) | a member that returned late in an override's wait halted the chain, or lost its round | partly fixed. If the only holder of a lost round supplies its block just after an override's wait, that round is replaced, or the decisions split and the network halts until the other members move `data/wal/` away and override again. | `TestOverrideKeepsTheRoundOfAMemberThatReturnsDuringItsWait`, and the expected failure `TestKnownBlockAfterTheWaitOfAnOverrideSplitsTheDecisions` (`internal/protocol/replica`) |
-| [OP233](bug-OP233-replayed-certificate-of-a-dropped-branch.md) | a replayed certificate of a dropped branch halts the chain | open. If an override drops more than one round, a member that later sends a seal certificate of those rounds halts the chain at that height. To resume, stop that member, move every validator's `data/wal/` away, and override a quorum. | the expected failure `TestKnownReplayedCertificateOfADroppedBranchHaltsTheChain` (`internal/protocol/replica`) |
-| [OP234](bug-OP234-key-restored-into-a-legacy-home.md) | a key that was restored into a used home of 4f00945 adopted its log | partly fixed. A key that is restored into another key's home of 4f00945 takes that log for its own, if that release stores a further round, if the key file keeps its old birth and modification times, or without birth times. On a quorum, with the holders of later rounds silent, that can fork the chain. Delete `data/wal/` when you replace a key. | `TestLegacyLogWithALaterKeyFileIsAPossibleBackup`, and the expected failure `TestKnownKeyWithOldFileTimesAdoptsALegacyLog` (`internal/home`) |
-| [OP235](bug-OP235-answer-before-queued-votes.md) | an override drops a round that only a paused member's sockets hold | open. If a served round survives only as unread messages of a paused member, that member can answer an override without it, and the round is dropped. | the expected failure `TestKnownAnswerWithoutQueuedVotesLetsAnOverrideDropTheirRound` (`internal/protocol/replica`) |
-| [OP251](bug-OP251-upgrade-with-a-rewritten-key-halts.md) | an upgrade that rewrites `key.json` halts while a member is silent | open. If a third of the weight upgrades from 4f00945 at once, and rewrites `key.json` after its newest round, those members wait for every other one. Declare a move on them to resume. | the expected failure `TestKnownUpgradeWithRewrittenKeyFilesHaltsBesideASilentMember` (`internal/protocol/replica`). `TestLegacyLogWithALaterKeyFileIsAPossibleBackup` (`internal/home`) shows the log's classification. |
+| [KP19](bug-KP19-copy-replaces-the-original.md) | a copy of a validator replaces a paused or partitioned original | open. Proposed as an assumption: a key runs in one process at a time. A member with two counts as faulty, because a copy cannot tell a partitioned original from a stopped one. | `TestCopyOfARunningValidatorNeverSigns` (`test/operations`) |
+| [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. A member on 1 Mbit/s receives a missed round from most of its peers. Faulty members can cause repeated builds of a block, and with packet loss sometimes fail an honest leader. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/faulttest/sim`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/faulttest/sim`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`) (`cmd/oracle-sim`) |
+| [OP122](bug-OP122-old-copies-ignore-new-members.md) | old copies did not wait for members that joined later | open. Proposed as an assumption: if a third of the weight is rolled back across a completed handover, some reachable member must know of it. Otherwise the run equals a power failure before the handover, and both committees publish. | `TestForkRaisesTheAlarmAndIsResolved`, `TestSnapshotsOfAllHomesLoseNoRoundOfTheGateway` (`test/operations`) |
+| [OP235](bug-OP235-answer-before-queued-votes.md) | an override drops a round that only a paused member's sockets hold | open. Proposed as an assumption: after an accepted loss, a round stays in the chain only if a responding member or a restore supplies it. Otherwise it is `unknown`, and never gets another value. | `TestAcceptedLossOfTheNewestRoundMakesItAnOrphan` (`test/operations`) |
+| [OP301](recovery-without-forensics.md) | The documented rolling restart unprices pairs | partly fixed. With `oracle ok-to-stop`, no pair lost its bounds in 136 rounds at 4,000 pairs, but up to 74 thin pairs lost their firm price. In one of 99 small runs, one pair had no price for a round, which is not traced. | `TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice` (`test`) |
+| [OP304](recovery-without-forensics.md) | A restart waits for absent members | open. A quorum that lacks a member waits 2 s for it after a power loss, which skips rounds at periods below 2 s. | None |
 | [SE70](bug-SE70-small-reads-delay-latest-price.md) | Small reads of history delayed a validator's latest price | partly fixed. At a validator's request limit, reads of history still delay the latest price by up to 17 ms; the test marks that as an expected failure | `TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit` (`internal/api/httpserver`), and those of CL71 |
-| [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | partly fixed. Open for an error that begins after the poll before the final one | `TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced`, `TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing`, `TestFlappingVendorAddsAtMostOnePollPerSecond`; |
-| [SO62](bug-SO62-wide-book-moves.md) | stopped books set the price while the only right book still overlaps them | partly fixed. A move of that book by under 20 bps, or to within 30 bps of the price, is missed; the seeds show errors of up to 70 bps | `TestMoveOfAWideBookSupersedesStoppedBooks`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
-| [SO73](bug-SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | partly fixed. Two frozen feeds count as active if each sends an error of under 20 bps (50 bps with last trades) with new sizes or none, twice, or just before a sample (KE11) | `TestSmallOutliersDoNotRenewAFrozenQuote`, `TestAmbiguousInputsSetNoWrongPrice`, `TestSmallErrorWithTheSameSizesOutvotesNoFall`, `TestFrozenBooksThatFollowALiveRateSetNoWrongPrice` (`internal/feed`) |
-| [SO83](bug-SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | partly fixed. In a trend, a noisy vendor still unprices pairs whose books have an order only every few seconds | `TestNoisyVendorLeavesBooksWithFewOrdersPriced`, `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
-| [SO85](bug-SO85-flicker-in-a-drift.md) | a flickering wide book unprices narrow ones in a drifting market | partly fixed. If the price moves by over 20 bps a minute, a wide book that flickers can unprice pairs whose other books have an order only every few seconds | `TestFlickeringWideBookLeavesADriftingPairPriced`, `TestKnownFlickeringWideBookUnpricesAPairInATrend` (`internal/feed`) |
-| [SO92](bug-SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | partly fixed. If one vendor of a rate is wrong, and the other is frozen or has few orders, quiet pairs with a converted source can lose their price | `TestWideBooksOfARateLeaveDirectBooksPriced`, `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
-| [SO134](bug-SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | partly fixed. If its errors have both signs and only one other book of the rate is busy, about half of the rounds lack those pairs. A noisy stream also unprices quiet pairs whose other vendors are all polled | `TestNoisyStreamLeavesAPolledRatePriced`, `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
-| [SO142](bug-SO142-backdated-entries-unprice.md) | backdated entries of one polled vendor unprice quiet books | partly fixed. An entry of the final poll that is dated up to 60 s before the last one, at another price, unprices books without a later order, unless it is one of 8 wild outliers | `TestBackdatedOutliersLeaveQuietBooksPriced`, `TestLaterOrderAtThePriceRefutesABackdatedMove`, `TestKnownBackdatedErrorInTheFinalPollUnpricesQuietBooks` (`internal/feed`) |
-| [SO143](bug-SO143-wrong-vendor-at-a-first-start.md) | a vendor that is wrong from a first start unprices quiet books | open. After a start without history, quiet books outvote such a vendor only after 8 orders or 4 minutes; for a rate, its converted pairs wait too | `TestKnownVendorThatIsWrongFromTheStartUnpricesQuietBooks` (`internal/feed`) |
-| [SO211](bug-SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | partly fixed. Until they repeat a book, two frozen vendors outvote a right one that has shown exactly as many books | `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestKnownFrozenReplicasOutvoteAsManyRightBooks` (`internal/feed`) |
-| [SO213](bug-SO213-flicker-of-both-sides.md) | a wide book whose sides both flicker unprices quiet books | open. Books without an order since its last step have no price | `TestKnownFlickerOfBothSidesUnpricesQuietBooks` (`internal/feed`) |
-| [SO250](bug-SO250-earlier-wide-book-hides-a-fall.md) | an earlier wide book hid a later fall | partly fixed. Two frozen books outvote a right one whose midpoint was already far at their last order, if its spread then flickers. | `TestEarlierWideBookHidesNoFall`, and the expected failure `TestKnownFlickerAfterAFallEvictsTheEarlierWideBook` (`internal/feed`) |
-| [SO265](bug-SO265-widening-after-a-locked-book.md) | a book that widens after a last trade or a lock unprices quiet books | open. If one side of a book widens after a last trade, a locked book or the upgrade from 4f00945, books without a later order have no price. | expected failure: `TestKnownWideningOfALockedBookUnpricesQuietBooks` (`internal/feed`) |
-| [SO271](bug-SO271-overlapping-wide-book-hides-a-fall.md) | an earlier wide book still hides a fall | open. Two frozen books outvote a fall of a right one whose recorded wide book ended just short of their midpoint. | expected failure: `TestKnownOverlappingWideBookHidesAFall` (`internal/feed`) |
-| [SO272](bug-SO272-return-after-a-step-unprices-quiet-books.md) | a wide book that returns after a step unprices quiet books | open. If the last order of quiet books was a step, a wide book that moves by over 20 bps and returns can unprice them until their next order. | expected failure: `TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks` (`internal/feed`) |
-| [SO274](bug-SO274-flicker-near-the-price-unprices-quiet-books.md) | a flicker near the price unprices quiet books | open. A flickering book 21 to 41 bps from the price that was narrow once can unprice quiet books. | expected failure: `TestKnownFlickerNearThePriceUnpricesQuietBooks` (`internal/feed`) |
-| [LQ1](variants/format-2/README.md) | One position without a price shields an account | open. By the manual's rule and in `examples/liquidator`, one dollar of a closed market keeps a 10x account open. | None yet |
-| [LQ2](variants/format-2/README.md) | `low` and `high` do not bound the market | open. A price that was 68 bps off had them under 1 bps apart, and the manual advises valuing positions at them. | None yet |
-| [CL300](variants/format-2/README.md) | Retired keys forge the latest price beside an honest endpoint | open. Both SDKs accept it if their checkpoint precedes the handover, and never ask the honest endpoint. | None yet |
-| [CL301](variants/format-2/README.md) | A key in the path of an upstream URL is printed | open. The gateway, `doctor` and `watch` print it. | None yet |
-| [CL302](variants/format-2/README.md) | Clients and gateways ignore `Retry-After` | open. They repeat requests to an endpoint that limits their rate. | None yet |
-| [CL303](variants/format-2/README.md) | `oracle watch A B` does not start once B is delisted | open. It fails although A is listed. | None yet |
-| [CL304](variants/format-2/README.md) | Slow reads fail as stale, and `/v1/pairs` is 503 during a committee change | open. Both showed under load. | None yet |
-| [OP301](variants/format-2/README.md) | The documented rolling restart unprices pairs | open. It left 403 of 4,000 pairs priced. | None yet |
-| [OP302](variants/format-2/README.md) | `oracle members` ranks a member without any source as the best | open. Such a member has no deviation. | None yet |
-| [SO302](variants/format-2/README.md) | A crash with wide spreads has no price | open. With spreads of 150 bps, 20 of 20 rounds are `no_price`. | None yet |
-| [SO303](variants/format-2/README.md) | Errors of 95 bps with 4,000 polled books | open. It was seen without a fault on an overloaded machine, and is not traced. | None yet |
-| [CO300](variants/format-2/README.md) | One Byzantine member of 5% slows a LAN | open. The price age rose from about 150 ms to 600 to 1,150 ms on an overloaded machine. It is not traced. | None yet |
-| [DB1](variants/format-2/README.md) | One unpriced pair hides the dashboard's "At risk" alert | open. The banner does not change when members stop down to a bare quorum. | None yet |
-| [DB2](variants/format-2/README.md) | The dashboard selects the wrong pair, and has unclear messages | open. An exact symbol does not rank first, a handover changes the selected pair, a new gateway shows contradicting states, and the Reveals panel names no pair. | None yet |
-| [LB1](variants/format-2/README.md) | The lab undercounts misses | open. It counts no missed liquidation while a pair is unpriced, and drops skewed rounds from those due. | None yet |
+| [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | open. Proposed as an assumption: the onset is the same input as a freeze of the other vendors before a move, so that round is not firm. | `TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound` (`internal/feed`) |
+| [SO73](bug-SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | open. Proposed as an assumption: a healthy market gives the same input: two quiet books with a new order beside a wrong vendor. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [SO83](bug-SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | open. In a trend, 125 of 130 reports beside a noisy vendor are not firm. | `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
+| [SO92](bug-SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | open. 9 of 15 reports are not firm. | `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
+| [SO134](bug-SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | open. 9 of 16 reports are not firm. | `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
+| [SO137](bug-SO137-depeg-without-a-rate-unprices.md) | a depeg with wide books unprices quiet direct pairs | open. It has returned with interval fusion, which does not net the moves of a wide rate and its converted book. The report has bounds around the market, but is not firm. | `TestKnownDepegOfAWideRateWidensQuietDirectBooks` (`internal/feed`) |
+| [SO142](bug-SO142-backdated-entries-unprice.md) | backdated entries of one polled vendor unprice quiet books | open. A backdated error in the final poll still causes an abstention. | `TestKnownBackdatedErrorInTheFinalPollUnpricesQuietBooks` (`internal/feed`) |
+| [SO143](bug-SO143-wrong-vendor-at-a-first-start.md) | a vendor that is wrong from a first start unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownVendorThatIsWrongFromTheStartUnpricesQuietBooks` (`internal/feed`) |
+| [SO211](bug-SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | open. Proposed as an assumption: a healthy market gives the same input: two right vendors and a wrong one, each with three orders. | `TestKnownFrozenReplicasOutvoteAsManyRightBooks` (`internal/feed`) |
+| [SO213](bug-SO213-flicker-of-both-sides.md) | a wide book whose sides both flicker unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerOfBothSidesUnpricesQuietBooks` (`internal/feed`) |
+| [SO272](bug-SO272-return-after-a-step-unprices-quiet-books.md) | a wide book that returns after a step unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks` (`internal/feed`) |
+| [SO274](bug-SO274-flicker-near-the-price-unprices-quiet-books.md) | a flicker near the price unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerNearThePriceUnpricesQuietBooks` (`internal/feed`) |
+| [SO280](bug-SO280-fewer-firm-reports.md) | Fewer reports are firm than under the vote | open. One validator has 83% firm reports instead of 87% with three healthy vendors, and 96.7% instead of 97.9% with five. | `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`) |
+| [SO282](bug-SO282-lying-third-widens-bounds.md) | A lying third beside a few abstentions leaves no usable bounds | open. The bounds then reach the faulty members' price. No price or bound is wrong. | `scenarios/market-frozen-vendors.toml`, which fails its limits |
+| [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`) |
+
+## Assumptions
+
+Each of these looks exactly like a run without the fault, and is stated in [the guarantees](../docs/guarantees.md#assumptions).
+
+| ID and journal file | Bug | State | Test |
+|---|---|---|---|
 
 ## Fixed
 
@@ -139,56 +102,71 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL18](bug-CL18-average-retains-memory.md) | An endpoint made a Go average retain gigabytes | fixed | `TestAverageRetainsNoPaddingOfItsPages` (`client`) |
 | [CL19](bug-CL19-paced-history.md) | A slow endpoint delayed history in proportion to the rounds | fixed | `TestSlowEndpointDelaysHistoryByOneTimeout` (`client`); "a short page is returned only if ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
 | [CL20](bug-CL20-watch-ignores-signals.md) | `oracle watch` ignored signals while its consumer did not read | fixed | `TestWatchEndsOnASignalWhileItsOutputIsBlocked` (`internal/cli`) |
-| [CL21](bug-CL21-incomplete-delistings.md) | Both SDKs cached an incomplete list of delistings | fixed | `TestLateDelistingsOfAnotherEndpointServeLaterReads` (`client`); "an endpoint that failed to report its delistings ..." (`sdk/typescript/test/freshness.test.ts`) |
+| [CL21](bug-CL21-incomplete-delistings.md) | Both SDKs cached an incomplete list of delistings | fixed | [the successor of LateDelistingsOfAnotherEndpointServeLaterReads](replaced-tests-go-sdk.md) (`client`); "an endpoint that failed to report its delistings ..." (`sdk/typescript/test/freshness.test.ts`) |
 | [CL22](bug-CL22-octal-round-flags.md) | Round flags with a leading zero were octal | fixed | `TestRoundFlagsAreDecimal` (`internal/cli`) |
 | [CL23](bug-CL23-stale-recent-average.md) | A recent average succeeded on a round that had become stale | fixed | `TestRecentAverageThatBecomesStaleDuringTheReadFails` (`client`); "a recent average that becomes stale ..." (`sdk/typescript/test/freshness.test.ts`) |
 | [CL24](bug-CL24-delisted-is-unknown.md) | History and watch called a delisted pair unknown | fixed | `TestHistoryOfADelistedPairIsDelisted` (`client`); `TestPairThatWasAddedAndRemovedIsDelistedInEveryCommand` (`internal/cli`) |
 | [CL25](bug-CL25-subscribe-after-other-branch.md) | `SubscribeAfter` ignored a parent of another branch | fixed | `TestSubscribeAfterAParentOfAnotherBranchRaisesAFork` (`client`) |
 | [CL26](bug-CL26-failed-output.md) | Text output that could not be written gave status 0 | fixed | `TestFailedOutputFailsTheCommand` (`internal/cli`) |
 | [CL27](bug-CL27-slow-disk-expires-checkpoint.md) | On a slow disk the commands' checkpoint expired in use | fixed | `TestCommandCompletesASlowCheckpointWriteAfterItsOutput` (`internal/cli`) |
-| [CL40](bug-CL40-pending-checks-stop-commands.md) | Pending fork checks accumulated until every command failed | fixed | `TestCompleteForkChecksConfirmsSlowChecks`, `TestReadWaitsForASlowBranchCheckThatCannotBePostponed`, `TestSaveDoesNotRestoreACheckThatAnotherProcessHasConfirmed`, `TestMinRoundHeaderLeavesNoPendingCheck` (`client`); "a read waits for a slow branch check ...", "a matching Oracle-Min-Round ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [CL40](bug-CL40-pending-checks-stop-commands.md) | Pending fork checks accumulated until every command failed | fixed | [the successor of CompleteForkChecksConfirmsSlowChecks](replaced-tests-go-sdk.md), [the successor of ReadWaitsForASlowBranchCheckThatCannotBePostponed](replaced-tests-go-sdk.md), [the successor of SaveDoesNotRestoreACheckThatAnotherProcessHasConfirmed](replaced-tests-go-sdk.md), [the successor of MinRoundHeaderLeavesNoPendingCheck](replaced-tests-go-sdk.md) (`client`); "a read waits for a slow branch check ...", "a matching Oracle-Min-Round ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
 | [CL41](bug-CL41-view-returns-held-round.md) | TypeScript waitForRound returned a superseded round after a blocked event loop | fixed | "waitForRound waits for the next connection ...", "the backlog of a failed connection ..." (`sdk/typescript/test/freshness.test.ts`) |
-| [CL43](bug-CL43-inherited-check-hides-fork.md) | An inherited fork check used up the wait of the read | fixed | `TestInheritedBranchCheckDoesNotDelayTheCheckOfARead` (`client`) |
-| [CL44](bug-CL44-commands-cancel-fork-check.md) | No command completed a slow fork check | fixed | `TestCommandWaitsForASlowForkCheck`, `TestPriceThatBecomesStaleDuringTheForkChecksIsReportedAsStale` (`internal/cli`), `TestCompleteForkChecksReportsAFork` (`client`) |
-| [CL50](bug-CL50-contradicting-endpoint-serves-price.md) | An endpoint that had shown another branch still served its price | fixed | `TestEndpointThatContradictsTheCheckpointServesNoPriceBeforeTheProof` (`client`); "an endpoint that contradicts the checkpoint ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
-| [CL51](bug-CL51-slow-link-hides-fork.md) | On a slow link, the SDKs returned the other branch's price | fixed. With a node of an earlier release, KE15 applies. | `TestNodeOfAnotherBranchThatRefusesTheCheckServesNoPrice` (`client`); "a node of another branch ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
-| [CL52](bug-CL52-complete-fork-checks-misses-fork.md) | `CompleteForkChecks` could return no error after a fork | fixed | `TestCompleteForkChecksReportsAForkThatWasProvedBeforeTheCall`, `TestCompleteForkChecksIncludesInheritedChecksWithoutANewRound` (`client`); "completeForkChecks confirms ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
-| [CL53](bug-CL53-pending-check-is-lost.md) | A pending fork check was lost without an answer of the right endpoint | fixed | `TestEndpointOfTheEarlierBranchConfirmsNoPendingCheck`, `TestSaveWithAFullListKeepsTheChecksOfAnotherProcess` (`client`); "an endpoint of the earlier branch ...", "a header does not become the newest ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [CL42](bug-CL42-pending-check-repeats-fork.md) | A pending check repeated the alarm after the recovery from a fork | fixed. No check is pending. | `TestDeletedCheckpointEndsTheAlarmOfAnAbandonedBranch` (`client`), `TestPendingChecksOfEarlierReleasesAreIgnored` (`client`) |
+| [CL43](bug-CL43-inherited-check-hides-fork.md) | An inherited fork check used up the wait of the read | fixed | [the successor of InheritedBranchCheckDoesNotDelayTheCheckOfARead](replaced-tests-go-sdk.md) (`client`) |
+| [CL44](bug-CL44-commands-cancel-fork-check.md) | No command completed a slow fork check | fixed | [the successor of CommandWaitsForASlowForkCheck](replaced-tests-go-sdk.md), [the successor of PriceThatBecomesStaleDuringTheForkChecksIsReportedAsStale](replaced-tests-go-sdk.md) (`internal/cli`), [the successor of CompleteForkChecksReportsAFork](replaced-tests-go-sdk.md) (`client`) |
+| [CL50](bug-CL50-contradicting-endpoint-serves-price.md) | An endpoint that had shown another branch still served its price | fixed | [the successor of EndpointThatContradictsTheCheckpointServesNoPriceBeforeTheProof](replaced-tests-go-sdk.md) (`client`); "an endpoint that contradicts the checkpoint ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [CL51](bug-CL51-slow-link-hides-fork.md) | On a slow link, the SDKs returned the other branch's price | fixed. With a node of an earlier release, KE15 applies. | [the successor of NodeOfAnotherBranchThatRefusesTheCheckServesNoPrice](replaced-tests-go-sdk.md) (`client`); "a node of another branch ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [CL52](bug-CL52-complete-fork-checks-misses-fork.md) | `CompleteForkChecks` could return no error after a fork | fixed | [the successor of CompleteForkChecksReportsAForkThatWasProvedBeforeTheCall](replaced-tests-go-sdk.md), [the successor of CompleteForkChecksIncludesInheritedChecksWithoutANewRound](replaced-tests-go-sdk.md) (`client`); "completeForkChecks confirms ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [CL53](bug-CL53-pending-check-is-lost.md) | A pending fork check was lost without an answer of the right endpoint | fixed | [the successor of EndpointOfTheEarlierBranchConfirmsNoPendingCheck](replaced-tests-go-sdk.md), [the successor of SaveWithAFullListKeepsTheChecksOfAnotherProcess](replaced-tests-go-sdk.md) (`client`); "an endpoint of the earlier branch ...", "a header does not become the newest ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
 | [CL54](bug-CL54-running-client-ignores-fork-file.md) | A running client ignored the fork file of another process | fixed | `TestRunningClientTakesOverTheForkFileOfAnotherProcess` (`client`) |
 | [CL60](bug-CL60-last-price-waits-for-hung-endpoint.md) | Beside a hung endpoint, TypeScript's `getLastPrice` took a timeout | fixed | "a stale last price needs no answer of a second endpoint" (`sdk/typescript/test/isolation.test.ts`) |
+| [CL70](bug-CL70-proxy-hides-branch.md) | Behind a proxy, a read by round moved a client to the other branch | fixed in format 2. Each answer is proven against the checkpoint. | `TestOtherBranchServesNoRoundBeforeTheCheckpoint` (`client`), `TestOtherBranchServesNoRoundAfterTheCheckpoint` (`client`) |
 | [CL71](bug-CL71-history-load-hides-branch.md) | History load made a validator omit `Oracle-Min-Round` | fixed. KE15 applies to a slow disk, and to a flood of urgent requests. | `TestSmallReadsOvertakeHistoryButNoUrgentStep` (`internal/api/httpserver`), `TestSmallRangesHaveTheirOwnPriority` (`internal/api`) |
 | [CL72](bug-CL72-fork-error-printed-twice.md) | a command printed the fork error twice | fixed | `TestCommandsReportAForkOnce` (`internal/cli`) |
+| [CL90](bug-CL90-hung-fork-check-stalls-command.md) | One endpoint's hung fork check stalled a command | fixed. A command has no check left after its read. | `TestAnotherEndpointSuppliesAWithheldProof` (`client`) |
 | [CL100](bug-CL100-new-view-returns-superseded-round.md) | A new view first returned the superseded round of a lagging gateway | fixed | `TestNewViewsAndSubscriptionsSkipTheSupersededRoundOfLaggingEndpoints` (`client`), "a new view or subscription skips ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
 | [CL101](bug-CL101-restarted-gateway-waits-for-hung-endpoint.md) | After a gateway's restart, a hung second endpoint delayed each latest read by 5 s | fixed | `TestHungEndpointBarelyDelaysACurrentOneThatFlagsItsRoundAsStale`, `TestFlaggedRoundYieldsToANewerOneThatIsNotOverdue` (`client`), "a hung endpoint barely delays ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
 | [CL102](bug-CL102-unlisted-pair-is-unavailable.md) | After a gateway's restart, TypeScript reported an unlisted pair as `unavailable` | fixed | "the whole round proves an unlisted pair ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
-| [CL104](bug-CL104-shared-checkpoint-forgets-branch.md) | With a shared checkpoint file, a clean restart forgot the engine's branch | fixed | `TestCloseKeepsACheckOfAHeaderThatANewerSharedCheckpointSupersedes` (`client`) |
+| [CL104](bug-CL104-shared-checkpoint-forgets-branch.md) | With a shared checkpoint file, a clean restart forgot the engine's branch | fixed | [the successor of CloseKeepsACheckOfAHeaderThatANewerSharedCheckpointSupersedes](replaced-tests-go-sdk.md) (`client`) |
 | [CL105](bug-CL105-concurrent-read-is-superseded.md) | Concurrent TypeScript reads returned the superseded round of a lagging gateway | fixed | "concurrent latest reads all wait ...", "getPairs asks ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
 | [CL106](bug-CL106-idle-client-saves-no-checkpoint.md) | The checkpoint was not saved while no round arrived | fixed | `TestIdleClientSavesItsCheckpointWithinAMinute` (`client`) |
 | [CL107](bug-CL107-dashboard-keeps-abandoned-branch.md) | After the fork procedure, an open dashboard showed the abandoned branch's price | fixed | "the end of a fork discards ...", "a tab that was hidden ..." (`sdk/typescript/test/dashboard/health.test.ts`) |
-| [CL121](bug-CL121-restarted-lagging-node-history.md) | A lagging gateway's past rounds were unreadable after its restart | fixed | `TestSyncingEndpointServesRoundsBeforeTheCheckpoint` (`client`); "a syncing endpoint serves ..." (`sdk/typescript/test/hash-links.test.ts`) |
-| [CL122](bug-CL122-dropped-handover-hides-the-alarm.md) | After a fork that dropped a handover, a subscription hung without the alarm | fixed | `TestBranchWithoutTheHandoverRaisesForkError` (`client`); "a branch without the handover ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL121](bug-CL121-restarted-lagging-node-history.md) | A lagging gateway's past rounds were unreadable after its restart | fixed | [the successor of SyncingEndpointServesRoundsBeforeTheCheckpoint](replaced-tests-go-sdk.md) (`client`); "a syncing endpoint serves ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL122](bug-CL122-dropped-handover-hides-the-alarm.md) | After a fork that dropped a handover, a subscription hung without the alarm | fixed | [the successor of BranchWithoutTheHandoverRaisesForkError](replaced-tests-go-sdk.md) (`client`); "a branch without the handover ..." (`sdk/typescript/test/hash-links.test.ts`) |
 | [CL123](bug-CL123-header-pages-time-out.md) | Reads of a retired term failed if concurrent, or on a slow link | fixed | `TestConcurrentReadsOfARetiredTermSucceedOnASlowLink` (`client`); "concurrent reads of a retired term ..." (`sdk/typescript/test/hash-links.test.ts`) |
 | [CL124](bug-CL124-canceled-read-cancels-a-poll.md) | A canceled TypeScript read made the next one return a superseded round | fixed | "a canceled read does not cancel the poll ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
 | [CL130](bug-CL130-refresh-skips-a-branch-check.md) | A refresh at a pruned endpoint hid a fork from reads of history | fixed | `TestRefreshAtAPrunedEndpointHidesNoFork` (`client`); "a refresh at a pruned endpoint hides no fork ..." (`sdk/typescript/test/hash-links.test.ts`) |
-| [CL132](bug-CL132-hash-links-do-not-span-endpoints.md) | A subscription hangs if no single endpoint links its round to the current committee | fixed | `TestHashLinksSpanEndpoints`, `TestSubscriptionSpansNodesWithPartsOfARetiredTerm`, `TestHashLinksOfAnotherEndpointAdmitNoForgedRound` (`client`); "the hash links of a ... span endpoints" (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL131](bug-CL131-failed-refresh-admits-retired-keys.md) | After a failed refresh, retired keys forged past rounds | fixed. An endpoint that missed the cross-check is asked every second, and before history under a stale checkpoint. | `TestHonestEndpointExposesRetiredKeysAfterItsOutage` (`client`), `TestRetiredKeysDoNotKeepAClientAfterAnOutageOfTheHonestEndpoint` (`client`) |
+| [CL132](bug-CL132-hash-links-do-not-span-endpoints.md) | A subscription hangs if no single endpoint links its round to the current committee | fixed | [the successor of HashLinksSpanEndpoints](replaced-tests-go-sdk.md), `TestSubscriptionSpansNodesWithPartsOfARetiredTerm`, [the successor of HashLinksOfAnotherEndpointAdmitNoForgedRound](replaced-tests-go-sdk.md) (`client`); "the hash links of a ... span endpoints" (`sdk/typescript/test/hash-links.test.ts`) |
 | [CL133](bug-CL133-canceled-refresh-starves-history.md) | In a halt beside a hung endpoint, reads of history with a short deadline always failed | fixed | `TestShortDeadlinesReadHistoryInAHaltBesideAHungEndpoint` (`client`); "a refresh completes although its caller has aborted" (`sdk/typescript/test/hash-links.test.ts`) |
-| [CL134](bug-CL134-short-deadline-never-links.md) | Reads of a retired term with a short deadline never succeeded on a slow link | fixed | `TestShortDeadlinesLinkARetiredTermOnASlowLink` (`client`); "header pages shrink after a cancellation" (`sdk/typescript/test/hash-links.test.ts`) |
-| [CL200](bug-CL200-behind-answer-skips-a-branch-check.md) | An endpoint counted as behind a postponed check although it served a later round | fixed | `TestEndpointWithALaterRoundIsNotBehindAPostponedCheck` (`client`); "an endpoint with a later ... is not behind a postponed check" (`sdk/typescript/test/hash-links.test.ts`) |
-| [CL201](bug-CL201-cached-round-outlives-a-retirement.md) | A forged round stayed in the cache after the client had seen its keys retire | fixed | `TestCachedRoundNeedsHashLinksOnceItsCommitteeHasRetired` (`client`); "a cached round needs hash links ..." (`sdk/typescript/test/hash-links.test.ts`) |
-| [CL202](bug-CL202-hash-links-outlive-their-anchor.md) | Hash links from a forged anchor stayed valid after the client had seen its keys retire | fixed | `TestHashLinksFromAStaleCheckpointEndWithItsCommittee` (`client`); "hash links from a stale checkpoint end with its committee" (`sdk/typescript/test/hash-links.test.ts`) |
-| [CL203](bug-CL203-fork-checks-skip-an-endpoint.md) | `CompleteForkChecks` skipped the endpoint that could prove a fork | fixed | `TestCompleteForkChecksAsksTheNextEndpointAfterAPrunedOne` (`client`); "completeForkChecks asks the next endpoint ..." (`sdk/typescript/test/required-checks.test.ts`) |
-| [CL204](bug-CL204-subscribe-after-skips-branch-checks.md) | `SubscribeAfter` delivered rounds of the other branch before the alarm | fixed | `TestSubscribeAfterDeliversNoOtherBranchBeforeTheCheckpoint` (`client`) |
-| [CL207](bug-CL207-behind-answer-repeats-the-refresh.md) | Beside a hung endpoint, each read of history at a lagging one waited for a refresh | fixed | `TestEndpointBehindTheCheckpointServesHistoryBesideAHungOne` (`client`); "an endpoint behind the checkpoint serves history ..." (`sdk/typescript/test/required-checks.test.ts`) |
-| [CL208](bug-CL208-damaged-pending-check-blocks-history.md) | A damaged `committee_hash` in `FILE.pending` blocked reads of history | fixed | `TestDamagedPendingCheckBlocksOnlyTheOtherBranch` (`client`); "a damaged pending check ..." (`sdk/typescript/test/required-checks.test.ts`) |
-| [CL220](bug-CL220-denial-hides-a-last-price.md) | one denial hid a last price whose proof was slow or failed | fixed | `TestDenialDoesNotHideALastPriceWhoseProofFails` (`client`); "a denial does not hide ..." (`sdk/typescript/test/last-price.test.ts`) |
-| [CL221](bug-CL221-hedged-proofs-of-a-last-price.md) | last prices failed with three healthy gateways | fixed | `TestLongProofOfALastPriceIsNotHedgedAndStartsWithASmallPage` (`client`); "a long proof ..." (`sdk/typescript/test/last-price.test.ts`) |
-| [CL222](bug-CL222-last-price-outlives-a-retirement.md) | the proof of a last price outlived the retirement of its keys | fixed | `TestLastPriceIsVerifiedAgainOnceItsCommitteeHasRetired` (`client`); "the proof of a last price is repeated ..." (`sdk/typescript/test/last-price.test.ts`) |
-| [CL223](bug-CL223-handover-forgets-a-last-price.md) | after a handover, a denial hid a last price that Go had proven | fixed | `TestDenialDoesNotHideAKnownLastPriceAfterAHandover` (`client`) |
+| [CL134](bug-CL134-short-deadline-never-links.md) | Reads of a retired term with a short deadline never succeeded on a slow link | fixed | [the successor of ShortDeadlinesLinkARetiredTermOnASlowLink](replaced-tests-go-sdk.md) (`client`); "header pages shrink after a cancellation" (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL200](bug-CL200-behind-answer-skips-a-branch-check.md) | An endpoint counted as behind a postponed check although it served a later round | fixed | [the successor of EndpointWithALaterRoundIsNotBehindAPostponedCheck](replaced-tests-go-sdk.md) (`client`); "an endpoint with a later ... is not behind a postponed check" (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL201](bug-CL201-cached-round-outlives-a-retirement.md) | A forged round stayed in the cache after the client had seen its keys retire | fixed | [the successor of CachedRoundNeedsHashLinksOnceItsCommitteeHasRetired](replaced-tests-go-sdk.md) (`client`); "a cached round needs hash links ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL202](bug-CL202-hash-links-outlive-their-anchor.md) | Hash links from a forged anchor stayed valid after the client had seen its keys retire | fixed | [the successor of HashLinksFromAStaleCheckpointEndWithItsCommittee](replaced-tests-go-sdk.md) (`client`); "hash links from a stale checkpoint end with its committee" (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL203](bug-CL203-fork-checks-skip-an-endpoint.md) | `CompleteForkChecks` skipped the endpoint that could prove a fork | fixed | [the successor of CompleteForkChecksAsksTheNextEndpointAfterAPrunedOne](replaced-tests-go-sdk.md) (`client`); "completeForkChecks asks the next endpoint ..." (`sdk/typescript/test/required-checks.test.ts`) |
+| [CL204](bug-CL204-subscribe-after-skips-branch-checks.md) | `SubscribeAfter` delivered rounds of the other branch before the alarm | fixed | [the successor of SubscribeAfterDeliversNoOtherBranchBeforeTheCheckpoint](replaced-tests-go-sdk.md) (`client`) |
+| [CL205](bug-CL205-http2-couples-history-and-latest.md) | Over HTTP/2, reads of history stopped reads of the latest price | fixed for the tested fault. At most 4 lists run at once; a link too slow for those can still time out. | `TestHistoryOnASaturatedLinkStopsNoLatestRead` (`client`) |
+| [CL206](bug-CL206-sequential-checks-stall-history.md) | A faulty endpoint's postponed checks stalled history at an honest one | fixed. No check is postponed. | `TestPendingChecksOfEarlierReleasesAreIgnored` (`client`) |
+| [CL207](bug-CL207-behind-answer-repeats-the-refresh.md) | Beside a hung endpoint, each read of history at a lagging one waited for a refresh | fixed | [the successor of EndpointBehindTheCheckpointServesHistoryBesideAHungOne](replaced-tests-go-sdk.md) (`client`); "an endpoint behind the checkpoint serves history ..." (`sdk/typescript/test/required-checks.test.ts`) |
+| [CL208](bug-CL208-damaged-pending-check-blocks-history.md) | A damaged `committee_hash` in `FILE.pending` blocked reads of history | fixed | [the successor of DamagedPendingCheckBlocksOnlyTheOtherBranch](replaced-tests-go-sdk.md) (`client`); "a damaged pending check ..." (`sdk/typescript/test/required-checks.test.ts`) |
+| [CL220](bug-CL220-denial-hides-a-last-price.md) | one denial hid a last price whose proof was slow or failed | fixed | [the successor of DenialDoesNotHideALastPriceWhoseProofFails](replaced-tests-go-sdk.md) (`client`); "a denial does not hide ..." (`sdk/typescript/test/last-price.test.ts`) |
+| [CL221](bug-CL221-hedged-proofs-of-a-last-price.md) | last prices failed with three healthy gateways | fixed | [the successor of LongProofOfALastPriceIsNotHedgedAndStartsWithASmallPage](replaced-tests-go-sdk.md) (`client`); "a long proof ..." (`sdk/typescript/test/last-price.test.ts`) |
+| [CL222](bug-CL222-last-price-outlives-a-retirement.md) | the proof of a last price outlived the retirement of its keys | fixed | [the successor of LastPriceIsVerifiedAgainOnceItsCommitteeHasRetired](replaced-tests-go-sdk.md) (`client`); "the proof of a last price is repeated ..." (`sdk/typescript/test/last-price.test.ts`) |
+| [CL223](bug-CL223-handover-forgets-a-last-price.md) | after a handover, a denial hid a last price that Go had proven | fixed | [the successor of DenialDoesNotHideAKnownLastPriceAfterAHandover](replaced-tests-go-sdk.md) (`client`) |
 | [CL224](bug-CL224-queued-pages-time-out-in-turn.md) | each queued page of a hung endpoint took its own timeout | fixed | "a hung endpoint fails all queued pages ..." (`sdk/typescript/test/header-pages.test.ts`) |
-| [CL226](bug-CL226-cached-reads-expire-a-client.md) | a client that read only cached rounds expired | fixed | `TestReadsOfALinkedCachedRoundAdvanceAnAgingCheckpoint` (`client`); "reads of a linked, cached round ..." (`sdk/typescript/test/hash-links.test.ts`) |
-| [CL230](bug-CL230-subscription-trusts-a-match-before-the-fork.md) | A new subscription delivered the other branch after a match before the fork | fixed | `TestMatchBeforeTheForkDoesNotReplaceTheBranchCheckOfASubscription` (`client`); "a match before the fork ..." (`sdk/typescript/test/required-checks.test.ts`) |
-| [CL231](bug-CL231-linked-cached-round-waits-for-a-refresh.md) | A cached, hash-linked round waited for a refresh in an outage | fixed | `TestLinkedCachedRoundNeedsNoRefresh` (`client`); "a linked, cached round ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL225](bug-CL225-hung-proof-outlasts-a-deadline.md) | an endpoint with hung history stalled every last price | fixed in format 2. A last price is one hedged request for its round. | `TestHungHistoryOfOneEndpointDelaysALastPriceByOneHedge` (`client`) |
+| [CL226](bug-CL226-cached-reads-expire-a-client.md) | a client that read only cached rounds expired | fixed | [the successor of ReadsOfALinkedCachedRoundAdvanceAnAgingCheckpoint](replaced-tests-go-sdk.md) (`client`); "reads of a linked, cached round ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL230](bug-CL230-subscription-trusts-a-match-before-the-fork.md) | A new subscription delivered the other branch after a match before the fork | fixed | [the successor of MatchBeforeTheForkDoesNotReplaceTheBranchCheckOfASubscription](replaced-tests-go-sdk.md) (`client`); "a match before the fork ..." (`sdk/typescript/test/required-checks.test.ts`) |
+| [CL231](bug-CL231-linked-cached-round-waits-for-a-refresh.md) | A cached, hash-linked round waited for a refresh in an outage | fixed | [the successor of LinkedCachedRoundNeedsNoRefresh](replaced-tests-go-sdk.md) (`client`); "a linked, cached round ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL260](bug-CL260-first-pages-saturate-a-slow-link.md) | concurrent last prices fail on a slow link, with healthy endpoints | fixed in format 2. It downloads one round instead of pages. | `TestLastPricesOfAllPairsShareASlowLink` (`client`) |
+| [CL261](bug-CL261-one-lost-request-fails-queued-pages.md) | one lost request fails every queued page in TypeScript | fixed. The queue of pages is deleted. | "one lost request fails no other read" (`sdk/typescript/test`) |
+| [CL262](bug-CL262-probe-restores-a-hung-endpoint.md) | a probe restores an endpoint with hung history during a proof's first page | fixed in format 2. A last price is one hedged request for its round. | `TestHungHistoryOfOneEndpointDelaysALastPriceByOneHedge` (`client`) |
 | [CL263](bug-CL263-deadline-aborts-the-background-refresh.md) | the signal of a cached read aborts TypeScript's background refresh | fixed | "the signal of a completed read does not abort the background refresh" (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL300](go-sdk-layers.md) | Retired keys forge the latest price beside an honest endpoint | fixed | `TestRetiredKeysCannotForgeTheLatestPriceBesideAnHonestEndpoint` (`client`) |
+| [CL301](go-sdk-layers.md) | A key in the path of an upstream URL is printed | fixed | `TestErrorsHoldNoKeyOfAnEndpoint` (`client`), `TestCommandsPrintNoKeyOfAURL` (`internal/cli`) |
+| [CL302](go-sdk-layers.md) | Clients and gateways ignore `Retry-After` | fixed | `TestRetryAfterSuspendsRequests` (`client`) |
+| [CL303](go-sdk-layers.md) | `oracle watch A B` does not start once B is delisted | fixed | `TestWatchCommand` (`internal/cli`) |
+| [CL304](api-of-format-2.md) | Slow reads fail as stale, and `/v1/pairs` is 503 during a committee change | fixed | `TestSlowFirstReadReturnsACurrentRound` (`client`), `TestPairListWaitsForThePendingCommittee` (`internal/api`) |
 | [CO1](bug-CO1-crash-after-handover-loses-addresses.md) | a crash just after a handover halts the chain, because the new members have lost each other's addresses | fixed | `TestAddressIsSavedBeforeItIsDialed`, `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO2](bug-CO2-joining-node-stays-isolated.md) | a joining node catches up from retired genesis members, and then stays isolated | fixed | `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO3, HI5](bug-CO3-wiped-member-is-rate-limited.md) | a wiped member catches up at 32 KiB/s per peer | fixed | `TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour` (`internal/protocol/blocksync`) |
@@ -208,10 +186,11 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO18](bug-CO18-one-address-discards-the-file.md) | one member's address invalidates every node's address file | fixed | `TestOneBadAddressDoesNotDiscardTheSavedOthers`, `TestUnreadableAddressFileIsNotReplaced` (`internal/p2p`) |
 | [CO19](bug-CO19-slow-source-after-pause.md) | after a pause, one slow source blocks the protocol loop | fixed | `TestSourceThatCannotAnswerInTimeIsNotAwaitedAfterAPause` (`internal/feed`) |
 | [CO20](bug-CO20-repeated-commit-suppresses-evidence.md) | an equivocating member suppressed the evidence against it | fixed | `TestCommitWithASecondSignatureDoesNotHideAConflict` (`internal/protocol/pool`) |
+| [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | fixed. A copied home launches at any time. If it is an old backup, the fence keeps it out of every earlier round. | `TestHomeThatIsFirstCopiedAfterTheLaunchTimeKeepsItsLog` (`internal/home`) |
 | [CO22](bug-CO22-host-move-delays-quorum.md) | a quorum that needed one moved member waited two periods | fixed | `TestOneCopiedLogDoesNotDelayABareQuorum` (`internal/protocol/replica`) |
 | [CO40](bug-CO40-refusal-counts-as-acceptance.md) | a refused copy took over on slow links | fixed | `TestOnlyAMessageOfAMemberEndsTheExclusionOfRefusers` (`internal/node`) |
 | [CO41](bug-CO41-revoke-after-lost-log.md) | `revoke` succeeded falsely after a lost log | fixed | `TestRevokeReportsTheOutcomeOfACommittedApproval` (`internal/cli`), `TestCommitIsUnknownUntilTheRoundOfALostOrCopiedLogIsPublished` (`internal/protocol/replica`), `TestOwnCommitThatTheLogLacksProvesALossAtThePriceHeight` (`internal/protocol/signing`) |
-| [CO51](bug-CO51-hidden-log-counts-as-intact.md) | a log that a volume had hidden counted as intact | fixed | `TestLogThatAVolumeHasHiddenIsLost`, `TestUnusedLegacyLogIsIntactOnlyBeforeRound1`, `TestMirrorOfAnEarlierKeyLosesNoInitialLog` (`internal/home`), `TestStartWithoutTheDataVolumeOutdatesItsLogOnlyBySigning` (`internal/node`) |
+| [CO51](bug-CO51-hidden-log-counts-as-intact.md) | a log that a volume had hidden counted as intact | fixed | `TestLogThatAVolumeHasHiddenIsLost`, `TestUnusedLegacyLogIsIntactOnlyBeforeRound1`, `TestMirrorOfAnEarlierKeyLosesNoInitialLog` (`internal/home`), [the successor of StartWithoutTheDataVolumeOutdatesItsLogOnlyBySigning](replaced-tests-recovery.md) (`internal/node`) |
 | [CO60](bug-CO60-displaced-subscribers-stay-in-memory.md) | displaced API subscribers escaped the limits | fixed | `TestDisplacedSubscriberEndsAtOnce` (`internal/api`), `TestDisplacedConnectionsAreBoundedUntilTheyEnd` (`internal/api/httpserver`) |
 | [CO61](bug-CO61-closed-outsiders-leave-read-debt.md) | closed outsiders left an unbounded debt in the shared read limiter | fixed | `TestNewOutsiderAddsNothingToADebtOfTheSharedReadRate` (`internal/p2p`) |
 | [CO62](bug-CO62-refused-copy-takes-joiners.md) | a refused copy took the joining members, and replaced its running original | fixed | `TestRefusedProcessYieldsANewPeerToTheOriginal` (`internal/p2p`) |
@@ -232,6 +211,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [DA6](bug-DA6-held-time-in-halt.md) | a held time inside a halt has no stale mark | fixed | "a time inside a halt is marked as stale" (`sdk/typescript/test/dashboard`) |
 | [DA7](bug-DA7-change-lags.md) | the change belongs to an earlier round than the price | fixed | "a change is that of the shown price while its base loads" (`sdk/typescript/test/dashboard`) |
 | [DA8](bug-DA8-current-time-is-yesterday.md) | the current time of day selects yesterday | fixed | "a time of day just after the last status is today" (`sdk/typescript/test/dashboard`) |
+| [DB1](bug-DB1-unpriced-pair-hides-the-risk.md) | One unpriced pair hides the dashboard's "At risk" alert | fixed | "an unpriced pair hides neither ..." (`sdk/typescript/test/dashboard/health.test.ts`) |
+| [DB2](bug-DB2-wrong-pair-and-unclear-messages.md) | The dashboard selects the wrong pair, and has unclear messages | fixed | The browser tests of `sdk/typescript/test/dashboard` |
 | [HI1](bug-HI1-transcript-lost-after-kill.md) | a kill lost a served round's transcript on every node | fixed | `TestRoundIsNotStoredBeforeItsTranscript` (`internal/node`), `TestVoterKeepsTheTranscriptOfASyncedRound` (`internal/faulttest/sim`), `TestRoundIsNotStoredBeforeTheVoteThatDecidedIt` (`internal/node`), `TestOwnVoteIsLoggedBeforeItsRoundIsStored` (`internal/faulttest/sim`) |
 | [HI2](bug-HI2-older-round-served-as-fresh.md) | after a disk fault, a validator served an older round as fresh | fixed | `TestNodeThatLostAServedRoundIsNotRecoveredWithoutIt` (`internal/protocol/replica`), `TestNodeIsRecoveredOnlyPastTheRoundsThatItMayHaveServed` (`internal/protocol/recovery`) |
 | [HI4](bug-HI4-gateway-lacks-pending-committee.md) | a gateway behind a gateway lacked the pending committee for a period | fixed | `TestPendingCommitteeIsFetchedAgainBeforeTheNextRound` (`internal/gateway`) |
@@ -241,17 +222,25 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KE2](bug-KE2-misdated-move.md) | a fast clock dates a move too early | fixed | `TestMoveThatAClockErrorMisdatesIsOutvotedForAtMostFourMinutes` (`internal/feed`) |
 | [KE4](bug-KE4-wrong-vendor-in-wide-books.md) | one wrong vendor beside wide books moves a report by over 50 bps | fixed | `TestOneWrongVendorMovesNoPriceBy50Bps` (`internal/feed`) |
 | [KE10](bug-KE10-transient-price.md) | two books freeze at a price between two polls | fixed | `TestBooksThatFrozeAtATransientPriceDoNotOutvoteABusyOne` (`internal/feed`) |
-| [KE13](bug-KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | fixed | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale`, `TestStartedGatewayIsFreshFromTheRoundAtTwiceTheSkew` (`internal/gateway`) |
+| [KE13](bug-KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | fixed. A wiped gateway waits by the members' clock, as an upstream reports it. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`) |
+| [KE14](bug-KE14-forged-run-stays-served.md) | a stored run of forged rounds stayed served, and could not be repaired | fixed. Every read compares the header with its leaf. | `TestForgedRunBeforeADamagedRoundIsNotServed` (`internal/store`) |
+| [KE15](bug-KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | fixed in format 2. An endpoint without a proof of descent serves no price. | `TestOtherBranchServesNoPriceWithoutItsProof` (`client`) |
+| [KE16](bug-KE16-override-drops-a-round.md) | an override can drop a certified round | fixed. A round that no reachable node holds becomes `unknown`, and its holder keeps it as an orphan and rejoins. | `TestHolderOfDroppedRoundsTruncatesAndRejoins` (`internal/faulttest/sim`) |
 | [KE17](bug-KE17-unsynced-watermark.md) | gaps in durability after a power loss | fixed | `TestWritesOfTheWatermarkAreSynchronous` (`internal/store/wal`), `TestDamagedWatermarkDoesNotHideADamagedSlot` (`internal/store/wal`) |
-| [KE20b](bug-KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | fixed | `TestEndpointCannotHideANewerStaleLastPrice`, `TestEndpointCannotHideThePriceOfALaterListing`, `TestDenialDoesNotConfirmACachedLastPrice`, `TestProofOfALastPriceIsNotDownloadedAgain` (`client`); `sdk/typescript/test/last-price.test.ts` |
+| [KE18](bug-KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term, and forged rounds of it | fixed in format 2. Past rounds and bundles need a proof under unretired keys. | `TestRetiredKeysCannotForgeABundle` (`client`), `TestRetiredKeysCannotForgeHistoryOfTheirTerm` (`client`) |
+| [KP3](bug-KP3-old-copy-of-the-log.md) | an old copy of the vote log looks intact | fixed. Every start is fenced, so old logs can truncate history and cannot give a round two values. | `TestSnapshotsOfAnyShareGiveOneValuePerRound`, `TestFixedSeeds` (`internal/faulttest/sim`) |
 | [KP6](bug-KP6-withheld-reveals-fail-leaders.md) | withheld reveals fail more than two honest leaders | fixed in the simulated attack, without a proof for every distribution of weights | `TestWithheldRevealsFailAtMostTwoHonestLeaders` (`internal/faulttest/sim`, with `-long`) |
+| [KP8](bug-KP8-needed-member-far-behind.md) | the chain stalls while the quorum needs a member that is far behind | fixed. A member far behind jumps, votes, and backfills. | `TestNeededMemberCatchesUp1500RoundsWithinAPeriod` (`internal/faulttest/sim`), `TestNeededMemberThatIsFarBehindVotesAndBackfills` (`internal/node`) |
 | [KP18](bug-KP18-failed-sync.md) | after a failed sync, a restart could take unsynced data for durable | fixed | `TestOpenRewritesTheNewestRounds` (`internal/store`), `TestRewriteMakesTheCleanPagesOfAFailedSyncDurable` (`internal/store/disk`), `TestOpenRewritesTheSlots` (`internal/store/wal`) |
 | [KP20](bug-KP20-transcript-lost-by-power-loss.md) | a power loss took a certified round's transcript | fixed | `TestRoundIsNotStoredBeforeItsTranscript` (`internal/node`), `TestVoterKeepsTheTranscriptOfASyncedRound` (`internal/faulttest/sim`) |
 | [KP22](bug-KP22-distant-leader-fails-views.md) | a distant honest leader failed every view until the timeouts doubled | fixed | `TestStoredAttacksFail` with `distant-leader-misses-the-proposal-timeout.json` (`internal/faulttest/adversary`) |
-| [OP1, CO10](bug-OP1-log-of-a-dropped-branch.md) | the chain halted one round after the override of a lost round | fixed | `TestOverrideOfALostRoundDropsTheLogOfItsBranch` (`internal/protocol/replica`), `TestRecordsOfAnotherBranchAreDropped` (`internal/protocol/recovery`), `TestCommitForARoundThatTheTipHasReachedIsDropped` (`internal/protocol/signing`) |
+| [LB1](lab-measurement.md) | The lab undercounts misses | fixed | `TestInsolventAccountIsMissedInEachRoundWithoutAUsableResult` (`internal/faulttest/lab/check`) |
+| [LQ1](liquidation-rule.md) | One position without a price shields an account | fixed | `TestPositionWithoutBoundsShieldsOnlyItsOwnValue` (`examples/liquidator/engine`) |
+| [LQ2](liquidation-rule.md) | `low` and `high` do not bound the market | fixed. The manual values positions at the certified bounds. | `TestBoundsThatEncloseTheMarketLiquidateNoSolventAccount` (`examples/liquidator/engine`) |
+| [OP1, CO10](bug-OP1-log-of-a-dropped-branch.md) | the chain halted one round after the override of a lost round | fixed | `TestOverrideOfALostRoundDropsTheLogOfItsBranch` (`internal/protocol/replica`), `TestRecordsOfAnotherBranchAreDropped` (`internal/protocol/recovery`), [the successor of CommitForARoundThatTheTipHasReachedIsDropped](replaced-tests-restarts.md) (`internal/protocol/signing`) |
 | [OP2](bug-OP2-restore-omits-pending-committee.md) | `restore` omitted the pending committee | fixed | `TestRestoreStoresThePendingCommittee` (`internal/home/restore`) |
-| [OP4](bug-OP4-override-in-a-backup.md) | a backup contained the override | fixed | `TestBackupOfAnOverrideIsRefused` (`internal/node`), `TestOverrideOfAnotherRoundIsRefused` (`internal/node`) |
-| [OP5](bug-OP5-log-of-another-key.md) | the empty log of `init` counted as intact for a restored key | fixed | `TestLogOfAnotherKeyIsLost` (`internal/protocol/recovery`), `TestInitialLogThatIsCopiedAfterTheLaunchIsLost` (`internal/home`) |
+| [OP4](bug-OP4-override-in-a-backup.md) | a backup contained the override | fixed | [the successor of BackupOfAnOverrideIsRefused](replaced-tests-recovery.md) (`internal/node`), [the successor of OverrideOfAnotherRoundIsRefused](replaced-tests-recovery.md) (`internal/node`) |
+| [OP5](bug-OP5-log-of-another-key.md) | the empty log of `init` counted as intact for a restored key | fixed | `TestLogOfAnotherKeyIsLost` (`internal/protocol/recovery`), [the successor of InitialLogThatIsCopiedAfterTheLaunchIsLost](replaced-tests-recovery.md) (`internal/home`) |
 | [OP6](bug-OP6-override-outlives-its-start.md) | the override stayed in effect at later starts | fixed | `TestOverrideEndsWithItsStart` (`internal/protocol/replica`), `TestRestartAfterTheOverriddenRoundNeedsNoOverride` (`internal/protocol/replica`) |
 | [OP8](bug-OP8-refused-copy-takes-over.md) | a refused copy that starts from a checkpoint takes over when the original restarts | fixed | `TestRefusedCopyWithoutHistoryDoesNotRedial`, `TestRefusalsDuringTheBootstrapSuspendTheNode` (`internal/node`) |
 | [OP9](bug-OP9-revoked-approval-still-counts.md) | an approval counts after `committee revoke` has printed "Revoked" | fixed | `TestRevokeReportsTheOutcomeOfACommittedApproval` (`internal/cli`), `TestWithdrawnApprovalIsCommittedUntilItsRoundIsPublished` (`internal/protocol/replica`) |
@@ -259,6 +248,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP11](bug-OP11-restore-accepts-damaged-tail.md) | `restore` exited with 0 while the newest rounds stayed damaged | fixed | `TestRestoreFailsWhileTheNewestRoundsStayDamaged` (`internal/home/restore`) |
 | [OP12](bug-OP12-closed-pair-masks-alert.md) | a locally closed pair hides an unpriced open pair from the alert | fixed | `deploy/alerts_test.yml`; `TestClosedPairHidesNoOpenOne` (`internal/feed`) |
 | [OP13](bug-OP13-doctor-after-genesis.md) | `doctor` passes a stopped node for two periods after the genesis time | fixed | `TestStoppedNodeFailsFromTheGenesisTimeOn` (`internal/cli/doctor`) |
+| [OP14](bug-OP14-late-answer-undoes-override.md) | two halts after an override | fixed. The override is deleted. A restart abandons the interrupted round, so late votes for it have no effect. | `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` (`test`) |
+| [OP17](bug-OP17-override-creates-evidence.md) | a recovery left evidence against honest members | fixed. A member that has lost its log never signs the interrupted round again, so it leaves no evidence. | `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` (`test`) |
 | [OP18](bug-OP18-doctor-stopped-gateway.md) | `doctor` reports a stopped gateway as running if another node has its port | fixed | `TestGatewayIsNotRunningIfAnotherNodeAnswersOnItsPort` (`internal/cli/doctor`) |
 | [OP19](bug-OP19-four-file-backup.md) | the documented backup does not start every validator | fixed | `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`) |
 | [OP20](bug-OP20-activated-change-shown-as-stale.md) | after a start from a checkpoint, an activated change shows as `stale` | fixed | `TestChangeBeforeTheCheckpointStaysActivated` (`internal/home/admin`) |
@@ -268,52 +259,69 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP24](bug-OP24-marker-hides-restored-history.md) | a checkpoint marker hid history that was copied back | fixed | `TestCheckpointMarkerHidesNoEarlierRound` (`internal/store`) |
 | [OP25](bug-OP25-quorum-margin-counts-nonvoting-member.md) | the quorum margin counts a connected member that cannot vote | fixed | `TestQuorumMarginOmitsConnectedMembersThatDoNotVote`, `TestStalledCatchUpNamesTheMissingRound` (`internal/node`), `TestSilentAndPassiveMembersAreNonVoting` (`internal/protocol/replica`) |
 | [OP26](bug-OP26-interrupted-init.md) | a failed `init` could not be repeated, and `init` overwrote `member.json` | fixed | `TestInterruptedCreateCanBeRepeated` (`internal/home`), `TestFailedCreateLeavesNoKey` (`internal/home`), `TestCreateOverwritesNoFile` (`internal/home`) |
-| [OP27](bug-OP27-override-before-the-checkpoint.md) | the override accepted a store that ended before the home's checkpoint | fixed | `TestOverrideBeforeTheCheckpointIsRefused` (`internal/node`) |
+| [OP27](bug-OP27-override-before-the-checkpoint.md) | the override accepted a store that ended before the home's checkpoint | fixed | [the successor of OverrideBeforeTheCheckpointIsRefused](replaced-tests-recovery.md) (`internal/node`) |
 | [OP28](bug-OP28-backup-revives-approval.md) | a restored backup revives a revoked approval | fixed | `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`) |
-| [OP30](bug-OP30-hidden-initial-log.md) | a lost data volume exposed the unused log of `init` | fixed | `TestInitialLogThatReappearsAfterTheFirstStartIsLost` (`internal/home`) |
+| [OP30](bug-OP30-hidden-initial-log.md) | a lost data volume exposed the unused log of `init` | fixed | [the successor of InitialLogThatReappearsAfterTheFirstStartIsLost](replaced-tests-recovery.md) (`internal/home`) |
 | [OP40](bug-OP40-confirmations-never-expire.md) | delayed confirmations forked the documented recovery | fixed | `TestConfirmationsExpireDuringAPause` (`internal/protocol/replica`) |
-| [OP41](bug-OP41-backup-holds-the-log.md) | the documented backup held the vote log of a renamed data directory | fixed | `TestOldLogsDoNotVoteBelowTheCheckpoint` (`internal/protocol/replica`), `TestMemberVotesOnlyAboveItsCheckpoint` (`internal/protocol/recovery`), `TestOverrideBeforeTheCheckpointIsRefused` (`internal/node`), `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`) |
-| [OP42](bug-OP42-initial-log-restored-in-place.md) | the unused log of `init` passed as intact when copied back in place | fixed | `TestInitialLogThatReappearsAfterTheFirstStartIsLost` (`internal/home`) |
+| [OP41](bug-OP41-backup-holds-the-log.md) | the documented backup held the vote log of a renamed data directory | fixed | `TestOldLogsDoNotVoteBelowTheCheckpoint` (`internal/protocol/replica`), `TestMemberVotesOnlyAboveItsCheckpoint` (`internal/protocol/recovery`), [the successor of OverrideBeforeTheCheckpointIsRefused](replaced-tests-recovery.md) (`internal/node`), `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`) |
+| [OP42](bug-OP42-initial-log-restored-in-place.md) | the unused log of `init` passed as intact when copied back in place | fixed | [the successor of InitialLogThatReappearsAfterTheFirstStartIsLost](replaced-tests-recovery.md) (`internal/home`) |
+| [OP43](bug-OP43-override-before-handover.md) | an override of a handover round gives one round, and the network halts again | fixed. The override is deleted. A restart continues above every lost vote, so new members need no second step. | `TestDiskFaultsAroundHandoversContradictNoAnswer` (`test`) |
 | [OP50](bug-OP50-restore-stops-at-damaged-round.md) | `restore` fetched nothing from a node whose copy of one older round was damaged | fixed | `TestRestoreFetchesTheRoundsAfterOneThatTheSourceHasLost` (`internal/home/restore`) |
 | [OP60](bug-OP60-legacy-initial-log.md) | the initial log of 4f00945 counted as intact after the upgrade | fixed | `TestUnusedLegacyLogIsIntactOnlyBeforeRound1` (`internal/home`) |
 | [OP61](bug-OP61-lagging-member-after-recovery.md) | the documented recovery stayed halted if a needed intact member lagged | fixed | `TestWaitReasonNamesTheRoundsThatALaggingMemberLacks` (`internal/protocol/recovery`), `TestStalledCatchUpNamesTheMissingRound` (`internal/node`), `TestAThirdOfTheDisksLostWhileAnIntactMemberLags` (`test/operations`) |
 | [OP62](bug-OP62-doctor-during-bootstrap.md) | `doctor` called a validator that waited for its checkpoint's round `not running` | fixed | `TestValidatorThatWaitsForItsCheckpointIsNotCalledStopped` (`internal/cli/doctor`) |
-| [OP70](bug-OP70-live-copy-restored-in-place.md) | a live copy that was restored over the existing home was not lost | fixed | `TestOldCopyThatIsRestoredOverTheLogIsLost`, `TestMoveOverAnEarlierCopyKeepsTheLog` (`internal/store/wal`) |
-| [OP71](bug-OP71-move-after-crash.md) | the documented host move after a crash lost a current log | fixed | `TestStartAndStopLetACrashedLogWithAnotherModeMove` (`internal/store/wal`) |
+| [OP70](bug-OP70-live-copy-restored-in-place.md) | a live copy that was restored over the existing home was not lost | fixed | [the successor of OldCopyThatIsRestoredOverTheLogIsLost](replaced-tests-recovery.md), [the successor of MoveOverAnEarlierCopyKeepsTheLog](replaced-tests-recovery.md) (`internal/store/wal`) |
+| [OP71](bug-OP71-move-after-crash.md) | the documented host move after a crash lost a current log | fixed | [the successor of StartAndStopLetACrashedLogWithAnotherModeMove](replaced-tests-recovery.md) (`internal/store/wal`) |
 | [OP72](bug-OP72-unreadable-mirror.md) | an unreadable mirror prevented every start | fixed | `TestUnreadableMirrorLosesTheLogOnlyWhileTheErrorLasts` (`internal/home`) |
+| [OP73](bug-OP73-late-first-start.md) | a late first start after an upgrade or a `chown` ends in the override | fixed. The unused log of any release is intact, whenever it first starts. | `TestInitialLogOfTheFirstReleasesIsIntactAfterTheLaunchTime` (`internal/home`), `TestUpgradeOfHomesThatHaveNeverRun` (`test/operations`) |
 | [OP74](bug-OP74-standby-home.md) | a standby home that was copied before the launch counted as intact later | fixed | `TestStandbyCopyFromBeforeTheLaunchIsLostAfterIt` (`internal/home`) |
+| [OP75, OP80](bug-OP75-move-onto-an-earlier-home.md) | a host move onto a used home lost the current log | fixed. A complete copy of a log is intact, whatever it overwrites. | `TestCopyOverAnotherLogIsIntactOnlyIfItIsComplete` (`internal/store/wal`) |
+| [OP81](bug-OP81-live-backup-from-before-the-upgrade.md) | a live backup from before the upgrade counted as an original | fixed. An old log is fenced like any other, so it can truncate history and cannot give a round two values. | `TestSnapshotsOfAllHomesMakeTheLaterRoundsUnknown` (`test`) |
+| [OP82](bug-OP82-opened-store-before-the-launch.md) | a command that opened the store before the launch defeated the fix of CO9 | fixed. The unused log of every release follows `storage.data_directory`. | `TestInitialLogOfTheFirstReleasesIsIntactAfterTheLaunchTime` (`internal/home`) |
 | [OP100](bug-OP100-override-accepts-unreadable-url.md) | the override accepted a node that could not read its newest rounds | fixed | `TestOverrideIsRefusedWhileAURLCannotReadItsNewestRounds` (`internal/node`), `TestRoundThatContradictsAFormerlyUnreadableOneIsAFork` (`internal/store`) |
 | [OP101](bug-OP101-override-accepts-hung-gateway.md) | the override accepted a gateway whose disk hung before the last rounds | fixed | `TestOverrideIsRefusedWhileAURLIsWritingALaterRound` (`internal/node`) |
+| [OP102](bug-OP102-old-host-after-a-move.md) | the home that a host move leaves behind counts as intact | fixed. The home on the old host is an old log, which is fenced like any other. | `TestSnapshotsOfAllHomesMakeTheLaterRoundsUnknown` (`test`) |
+| [OP103](bug-OP103-renewal-from-a-checkpoint-validator.md) | a checkpoint cannot be renewed from a validator that started from one | fixed. Validators backfill earlier handovers from peers. | `TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped` (`test`) |
 | [OP104](bug-OP104-first-start-writes-a-running-log.md) | a first start rewrote the log of a running node of 4f00945 | fixed | `TestLogOfARunningNodeInTheDefaultDirectoryIsNotOpened` (`internal/home`) |
 | [OP105](bug-OP105-doctor-hangs-on-a-hung-disk.md) | `doctor` printed nothing while the disk hung | fixed | `TestDiskProbeOfAHungDiskTimesOut` (`internal/cli/doctor`) |
 | [OP106](bug-OP106-second-rsync-skips-the-log.md) | a second rsync after the stop skipped the vote log | fixed | `TestCloseChangesTheModificationSecondOfEveryLogFile` (`internal/store/wal`) |
 | [OP111](bug-OP111-failed-approval-returns.md) | a failed approval survived its revocation | fixed | `TestRevokeRemovesAnApprovalThatAFailedWriteLeftInTheFile` (`internal/home/admin`) |
 | [OP120](bug-OP120-move-declaration-outlives-its-move.md) | the declaration of a move also declared a later backup | fixed | `TestOpenOfAConfirmedLogEndsTheDeclarationOfAMove` (`internal/store/wal`) |
 | [OP121](bug-OP121-old-copies-accept-a-lost-answer.md) | old copies accepted the answer of a member without its disk | fixed | `TestOldLogsOnAQuorumDoNotCountTheAnswerOfAMemberWithoutItsDisk` (`internal/protocol/replica`) |
-| [OP123](bug-OP123-upgrade-before-the-first-round.md) | an upgrade before the first round counted as an old backup | fixed | `TestLegacyLogWithoutAStoredRoundIsNoPossibleBackup` (`internal/node`) |
+| [OP123](bug-OP123-upgrade-before-the-first-round.md) | an upgrade before the first round counted as an old backup | fixed | [the successor of LegacyLogWithoutAStoredRoundIsNoPossibleBackup](replaced-tests-recovery.md) (`internal/node`) |
 | [OP124](bug-OP124-move-to-new-addresses.md) | the manual omitted the seeds for a move of all validators | fixed in the manual | `TestOneSeedReconnectsMembersThatAllChangedTheirAddress` (`test/operations`), which fails without the seed |
 | [OP125](bug-OP125-override-accepts-hung-committee-write.md) | the override accepted a gateway that hung in the write of a committee | fixed | `TestOverrideIsRefusedWhileAURLIsWritingACommittee` (`internal/home/restore`), `TestCommitteeWriteIsReportedUntilItReturns` (`internal/store`) |
 | [OP130](bug-OP130-old-copies-accept-a-joiner-without-its-disk.md) | old copies accepted a pending member without its disk | fixed | `TestPossibleBackupWaitsForAPendingMemberWithLostVotes` (`internal/protocol/recovery`) |
+| [OP131](bug-OP131-move-declaration-survives-a-stop.md) | the declaration of a move survived a clean stop | fixed. A move needs no declaration. | `TestAQuorumMovesAfterACrashWhileTheOtherMemberIsDown` (`test/operations`) |
 | [OP132](bug-OP132-approval-lost-after-a-failed-revocation.md) | an approval after a failed revocation was lost at a restart | fixed | `TestApproveRestoresAnApprovalThatAFailedRevocationRemovedFromTheFile` (`internal/home/admin`) |
 | [OP133](bug-OP133-first-start-before-a-chown.md) | a first start before a `chown` discarded the initial log | fixed | `TestUnreadableLockOfTheDefaultDirectoryFailsTheStartAndKeepsTheLog` (`internal/home`) |
 | [OP134](bug-OP134-doctor-of-a-stopped-node-hangs.md) | `doctor` of a stopped node printed nothing while syncs hung | fixed | `TestHungCheckDoesNotWithholdTheOtherFindings` (`internal/cli/doctor`) |
+| [OP135](bug-OP135-upgrade-after-a-late-first-round.md) | an upgrade after the first round of a late launch counts as an old backup | fixed. No log counts as a backup, so an upgrade waits only for a quorum. | `TestUpgradeWithAQuorumThatNeedsAValidatorFromACheckpoint` (`test/operations`) |
 | [OP136](bug-OP136-override-accepts-a-hung-legacy-gateway.md) | the override accepted a hung gateway of 4f00945 | fixed | `TestOverrideIsRefusedByAURLOfAnEarlierRelease` (`internal/home/restore`) |
 | [OP140](bug-OP140-legacy-backup-over-a-standby-home.md) | old backups that were copied onto standby homes forked the chain | fixed | `TestOnlyAnUndeclaredCopyIsAPossibleBackup` (`internal/store/wal`) |
 | [OP200](bug-OP200-legacy-backup-over-a-new-standby-home.md) | old backups that were copied onto new standby homes forked the chain | fixed | `TestLegacyLogOverAnUnusedLogIsAPossibleBackup` (`internal/store/wal`) |
+| [OP201](bug-OP201-override-beside-an-overdue-round.md) | an override never resumed beside a member with an overdue round | fixed. The override and overdue rounds are deleted. A restart needs no block that its members lack. | `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` (`test`) |
 | [OP202](bug-OP202-buffered-votes-halt-an-override.md) | a member that returned after an override halted the chain | fixed | `TestBufferedMessagesOfADroppedBranchDoNotHaltAnOverride` (`internal/protocol/replica`) |
 | [OP203](bug-OP203-doctor-calls-a-hung-validator-stopped.md) | doctor called a hung validator stopped | fixed | `TestHungValidatorIsNotCalledStopped` (`internal/cli/doctor`) |
 | [OP204](bug-OP204-override-accepts-a-hung-log-write.md) | the override accepted a validator that hung in a write of its log | fixed | `TestOverrideIsRefusedWhileAURLHangsInAWriteOfItsLog` (`internal/node`) |
+| [OP230](bug-OP230-member-returns-during-an-override.md) | a member that returned late in an override's wait halted the chain, or lost its round | fixed. The override is deleted. A restart decides one base, whenever a member returns. | `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` (`test`), `TestIntactMembersKeepTheRoundsThatAQuorumOfSnapshotsHasTruncated` (`test`) |
 | [OP231](bug-OP231-declaration-survives-a-copy-onto-a-standby-home.md) | a backup on an older standby home inherited the declaration of a move | fixed | `TestCopyOverAnOlderLogInheritsNoDeclaration` (`internal/store/wal`) |
 | [OP232](bug-OP232-lost-host-leaves-buffered-votes.md) | the buffered votes of a lost host halted the chain after an override | fixed | `TestBufferedCertificateOfAnOpenConnectionDoesNotHaltAnOverride` (`internal/protocol/replica`) |
+| [OP233](bug-OP233-replayed-certificate-of-a-dropped-branch.md) | a replayed certificate of a dropped branch halts the chain | fixed. Every signature binds its incarnation, so a certificate of a dropped branch has no effect. | `TestIntactMembersKeepTheRoundsThatAQuorumOfSnapshotsHasTruncated` (`test`) |
+| [OP234](bug-OP234-key-restored-into-a-legacy-home.md) | a key that was restored into a used home of 4f00945 adopted its log | fixed. A log that names no key is at worst an old one, which is fenced like any other. | `TestSnapshotsOfAllHomesMakeTheLaterRoundsUnknown` (`test`) |
 | [OP250](bug-OP250-override-accepts-a-hung-log-confirmation.md) | the override accepted a validator that hung in the confirmation of its copied log | fixed | `TestOverrideIsRefusedWhileAURLHangsInTheConfirmationOfItsLog` (`internal/node`) |
+| [OP251](bug-OP251-upgrade-with-a-rewritten-key-halts.md) | an upgrade that rewrites `key.json` halts while a member is silent | fixed. The times of `key.json` no longer matter. | `TestAQuorumMovesAfterACrashWhileTheOtherMemberIsDown`, `TestUpgradeWithAQuorumThatNeedsAValidatorFromACheckpoint` (`test/operations`) |
+| [OP300](logging.md) | A validator stopped voting, and ignored SIGTERM, when its log could not be written | fixed | `TestValidatorVotesAndExitsWhileItsLogCannotBeWritten` (`test`) |
+| [OP302](api-of-format-2.md) | `oracle members` ranks a member without any source as the best | fixed | `TestMemberWithoutSourcesRanksAsAbsent` (`internal/cli`) |
+| OP303 | The documented backup omitted a `key.json` that is a symbolic link | fixed | `TestHomeBackupStartsAValidatorWithAPolicySeedsAndALinkedKey` (`test/operations`) |
 | [SE1](bug-SE1-truncated-page.md) | a proxy caches a truncated page as immutable | fixed | `TestBodyWhoseTruncationIsInvisibleIsNotCacheable` (`internal/api`) |
-| [SE2](bug-SE2-lost-checkpoint-marker.md) | the loss of the empty marker file broke verified reads | fixed | `TestEachCopyOfTheCheckpointMarkerRestoresTheOther` (`internal/store`) |
+| [SE2](bug-SE2-lost-checkpoint-marker.md) | the loss of the empty marker file broke verified reads | fixed | [the successor of EachCopyOfTheCheckpointMarkerRestoresTheOther](replaced-tests-store.md) (`internal/store`) |
 | [SE3](bug-SE3-partial-run.md) | a run was not repaired at all if the source lacked its first round | fixed | `TestRoundsAfterOneThatTheUpstreamLacksAreRepaired` (`internal/gateway`), `TestSuffixOfARunIsRepairedWithoutItsParent` (`internal/store`), `TestForgedSuffixStoresNoRoundAndNoCommittee` (`internal/store`) |
 | [SE4, OP15](bug-SE4-checkpoint-gateway-in-halt.md) | a gateway from a fresh checkpoint served no round during a halt | fixed | `TestGatewayServesTheRoundOfItsCheckpointAndAuditsTheNext` (`internal/gateway`) |
 | [SE5](bug-SE5-damaged-range.md) | a range over a damaged round gets no response | fixed | `TestRangeOverADamagedRoundIsRefusedOrEndsBeforeIt` (`internal/api`) |
 | [SE6](bug-SE6-stream-heartbeat.md) | a stream that waits for a later round sends no heartbeat | fixed | `TestStreamThatWaitsForALaterRoundSendsHeartbeats`, `TestStreamStartsAtFromWhateverMinRoundIs` (`internal/api`) |
 | [SE7](bug-SE7-repair-discards-received-rounds.md) | a repair discarded the rounds of an incomplete response | fixed | `TestFetchRoundsReturnsTheCompleteFramesOfATruncatedResponse` (`internal/store/ingest`), `TestRepairKeepsTheRoundsOfAnAbortedResponse` (`internal/gateway`) |
-| [SE8](bug-SE8-long-repair-is-discarded.md) | a validator discarded a long repair when few peers had the rounds | fixed | `TestRepairKeepsItsRoundsWhileTheOnlyHolderLimitsItsRate` (`internal/node`) |
+| [SE8](bug-SE8-long-repair-is-discarded.md) | a validator discarded a long repair when few peers had the rounds | fixed | [the successor of RepairKeepsItsRoundsWhileTheOnlyHolderLimitsItsRate](replaced-tests-history-sync.md) (`internal/node`) |
 | [SE9](bug-SE9-gateway-cycle-hides-lost-quorum.md) | two gateways that follow each other reported a connected quorum during a halt | fixed | `TestRelayedConnectionsKeepTheirAgeAndExpire` (`internal/gateway`) |
 | [SE10](bug-SE10-unreadable-watermark.md) | a read error on the watermark prevented every start | fixed | `TestUnreadableWatermarkLosesTheLogOnlyWhileTheErrorLasts` (`internal/store/wal`) |
 | [SE11](bug-SE11-never-priced-after-checkpoint.md) | a node that started at a checkpoint answers `never_priced` | fixed | `TestNodeFromACheckpointDeniesNothingBeforeIt` (`internal/api`) |
@@ -345,12 +353,12 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SE42](bug-SE42-selection-unknown-pair.md) | a selection on a node that is catching up calls a listed pair unknown | fixed | `TestSyncingNodeDeniesNothing` (`internal/api`) |
 | [SE43](bug-SE43-doctor-deleted-lock.md) | `doctor` fails a healthy gateway whose lock file was deleted | fixed | `TestGatewayIsNotRunningIfAnotherNodeAnswersOnItsPort` (`internal/cli/doctor`) |
 | [SE50](bug-SE50-checkpoint-file-hides-middle-of-backup.md) | a checkpoint's round file hid rounds in the middle of a backup | fixed | `TestFileOfACheckpointHidesNoRoundBeforeALaterFileOfABackup` (`internal/store`) |
-| [SE51](bug-SE51-removed-backup-leaves-a-gap.md) | the documented removal of a backup left its gap | fixed | `TestRemovalOfABackupWithItsMarkerEndsTheGap` (`internal/store`) |
+| [SE51](bug-SE51-removed-backup-leaves-a-gap.md) | the documented removal of a backup left its gap | fixed | [the successor of RemovalOfABackupWithItsMarkerEndsTheGap](replaced-tests-store.md) (`internal/store`) |
 | [SE52](bug-SE52-full-disk-clears-fork-alarm.md) | a restart cleared a node's fork alarm that was raised on a full disk | fixed | `TestForkOnAFullDiskSurvivesARestart` (`internal/store`) |
 | [SE60](bug-SE60-starting-gateway-denies-delivery.md) | a starting gateway said that no upstream had delivered a round | fixed | `TestCaughtUpGatewayNamesTheRoundThatItWaitsFor` (`internal/gateway`) |
-| [SE61](bug-SE61-longer-branch-raises-no-alarm.md) | validators of the longer branch raised no fork alarm | fixed | `TestLongerBranchComparesTheTipOfALaggingMember` (`internal/node`), `TestOldDisksOnAQuorumRaiseTheAlarmOnEveryValidator` (`test`) |
+| [SE61](bug-SE61-longer-branch-raises-no-alarm.md) | validators of the longer branch raised no fork alarm | fixed | `TestLongerBranchComparesTheTipOfALaggingMember` (`internal/node`), [the successor of OldDisksOnAQuorumRaiseTheAlarmOnEveryValidator](replaced-tests-recovery.md) (`test`) |
 | [SE71](bug-SE71-displacement-refuses-burst.md) | At the connection limit, a burst from a second address got 503 | fixed | `TestBurstWaitsOnceForDisplacedConnections` (`internal/api/httpserver`) |
-| [SE72](bug-SE72-unreadable-store-reports-success.md) | offline commands report success while round files are unreadable | fixed | `TestLatestHeaderIsAnErrorWhileTheNewestRoundsAreUnreadable`, `TestRestoreReadsBackTheRoundsThatItHasFetched`, `TestRestoreFailsIfARepairedRoundCannotBeReadBack` (`internal/home/restore`), `TestLatestHeaderBeforeUnreadableRoundsIsAnError` (`internal/store`) |
+| [SE72](bug-SE72-unreadable-store-reports-success.md) | offline commands report success while round files are unreadable | fixed | [the successor of LatestHeaderIsAnErrorWhileTheNewestRoundsAreUnreadable](replaced-tests-recovery.md), `TestRestoreReadsBackTheRoundsThatItHasFetched`, `TestRestoreFailsIfARepairedRoundCannotBeReadBack` (`internal/home/restore`), `TestLatestHeaderBeforeUnreadableRoundsIsAnError` (`internal/store`) |
 | [SE100](bug-SE100-pruned-rounds-block-transcripts.md) | A gateway did not backfill up to 15 transcripts that its upstream served | fixed | `TestTranscriptsFromTheCheckpointOfAnEndpointFollowPrunedOnes` (`client`) |
 | [SO1](bug-SO1-cached-timestamps.md) | the timestamps of a cache pass as event times | fixed | `TestTimestampsOfACacheDoNotRenewAlternatingReplicas` (`internal/feed`) |
 | [SO2](bug-SO2-outlier-renews-frozen-quote.md) | an outlier renews a frozen quote | fixed | `TestOutliersDoNotRenewAFrozenQuote` (`internal/feed`) |
@@ -360,7 +368,6 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO6](bug-SO6-coinbase-unlisted.md) | unlisted products remove all Coinbase quotes | fixed | `TestUnlistedProductsDelayNoListedOne`, `TestAddingUnlistedProductsWithdrawsNoQuote`, `TestConnectionWithoutQuotesReplacesNoWorkingOne` (`internal/feed/stream`) |
 | [SO7](bug-SO7-cancellations-renew-quote.md) | cancellations keep a busy pair priced | fixed | `TestCancellationsDoNotKeepABusyPairPriced` (`internal/feed`) |
 | [SO8](bug-SO8-earlier-jump.md) | an earlier jump disables the jump check | fixed | `TestEarlierJumpDoesNotDisableTheDisputeOfALaterOne` (`internal/feed`) |
-| [SO9a](bug-SO9a-max-unchanged-minimum.md) | max_unchanged has a hidden minimum | fixed | `TestMaxUnchangedBelowAPeriodApplies` (`internal/feed`) |
 | [SO9b](bug-SO9b-min-interval.md) | `min_interval` extends a quote's life without limit | fixed | `TestMinIntervalExtendsNoAgeLimit` (`internal/feed`) |
 | [SO10](bug-SO10-shared-exclusion.md) | a policy's exclusion is dropped for a pair that `config.toml` maps | fixed | `TestSharedExclusionRemovesALocalMapping` (`internal/feed`) |
 | [SO11](bug-SO11-response-bytes-in-log.md) | a vendor's response bytes reach the log | fixed | `TestBytesAfterAVendorsResponseAreNotLogged` (`cmd/oracle`) |
@@ -368,7 +375,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO13](bug-SO13-source-spread-limit.md) | the spread limit of one source widens all others | fixed | `TestMaxSpreadOfASourceAppliesOnlyToItsBooks` (`internal/feed`) |
 | [SO14](bug-SO14-crossed-polled-book.md) | a crossed polled book votes | fixed | `TestCrossedPolledBookIsDropped` (`internal/feed`) |
 | [SO15](bug-SO15-slow-parse.md) | a malformed response delays rounds | fixed | `TestSlowParsingIsNoPauseOfTheProcess`, `TestMembersBeyondTheEntryLimitAreNotParsed` (`internal/feed`) |
-| [SO16a](bug-SO16a-bitstamp-timestamp.md) | the Bitstamp preset ignores the ticker's timestamp | fixed | `TestBitstampUpdatesThatAreDatedMinutesBackDoNotVote`, `TestBitstampKeepsItsSavedHistory` (`internal/feed`) |
+| [SO16b](bug-SO16b-kraken-size-changes.md) | A cancellation at Kraken repeats the last timestamp, and unpriced a thin pair | fixed | `TestCancellationWithTheLastTimestampShowsNoDelay` (`internal/feed`) |
 | [SO17](bug-SO17-renewal-goes-back.md) | a renewed connection replaces the current one although it is behind | fixed | `TestNewConnectionDeliversNoOlderUpdate` (`internal/feed/stream`) |
 | [SO18](bug-SO18-reload-erases-history.md) | excluding a pair and including it again erases its history | fixed | `TestJumpIsRememberedWhileItsPairIsNotPlanned` (`internal/feed`) |
 | [SO19](bug-SO19-unit-prefix-on-quote.md) | a unit prefix on the quote currency is applied in the wrong direction | fixed | `TestUnitPrefixAppliesToTheCurrencyThatFollowsIt` (`internal/feed`) |
@@ -402,6 +409,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO58](bug-SO58-coinbase-renewal-withdraws-quotes.md) | a Coinbase renewal withdraws quotes | fixed | `TestCoinbaseSnapshotThatPrecedesTheLastBatchWithdrawsNoQuote`, and the tests of SO52 (`internal/feed/stream`) |
 | [SO59](bug-SO59-exclusion-misses-vendor-spelling.md) | a shared exclusion misses a vendor that is named by its domain | fixed | `TestSharedExclusionAppliesToEverySpellingOfItsVendor` (`internal/feed`) |
 | [SO60](bug-SO60-retry-after-with-status-200.md) | `Retry-After` is ignored on an error with status 200 | fixed | `TestRetryAfterIsHonored` (`internal/feed`) |
+| [SO62](bug-SO62-wide-book-moves.md) | stopped books set the price while the only right book still overlaps them | fixed. Every move of a wide book widens the stopped ones. | `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`) |
 | [SO63](bug-SO63-quiet-book-disputes-no-unit.md) | a change of unit at two vendors wins against a quiet third | fixed | `TestQuietBookDisputesAChangeOfUnit` (`internal/feed`) |
 | [SO70](bug-SO70-unpriced-rate-hides-depeg.md) | the move of a rate without a price is invisible | fixed | `TestMoveOfARateWithoutAPriceSupersedesFrozenBooks` (`internal/feed`) |
 | [SO71](bug-SO71-past-outlier-disputes.md) | a past outlier of a healthy vendor unprices its pair for good | fixed | `TestPastOutlierDisputesNoHealthyVendor` (`internal/feed`) |
@@ -415,6 +423,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO81](bug-SO81-halted-rate-hides-depeg.md) | a halted book of a rate without a price hides a depeg | fixed | `TestHaltedBookOfARateHidesNoDepeg` (`internal/feed`) |
 | [SO82](bug-SO82-noisy-rate-vendor.md) | one noisy vendor of a rate unprices directly quoted pairs | fixed | `TestNoisyVendorOfARateLeavesDirectBooksPriced` (`internal/feed`) |
 | [SO84](bug-SO84-new-url-revives-replicas.md) | a new URL lets frozen replicas win | fixed | `TestNewURLRevivesNoFrozenReplicas` (`internal/feed`) |
+| [SO85](bug-SO85-flicker-in-a-drift.md) | a flickering wide book unprices narrow ones in a drifting market | fixed. A flicker of one side is no move. | `TestFlickeringWideBookLeavesAPairInATrendPriced` (`internal/feed`) |
 | [SO86](bug-SO86-source-entry-drops-exclusion.md) | a policy entry for a source drops its vendor's exclusions | fixed | `TestSharedExclusionAppliesToEverySpellingOfItsVendor` (`internal/feed`) |
 | [SO90](bug-SO90-unequal-outliers.md) | outliers of unequal size silence the only live vendor | fixed | `TestUnequalOutliersExcuseNoFall` (`internal/feed`) |
 | [SO91](bug-SO91-volatile-rate-looks-noisy.md) | a volatile rate makes a healthy converted quote noisy | fixed | `TestVolatileRateMakesNoHealthyQuoteNoisy` (`internal/feed`) |
@@ -444,8 +453,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO132](bug-SO132-near-outlier-of-a-frozen-rate.md) | an outlier within the spread of a frozen rate hides a depeg | fixed | `TestOutlierOfAFrozenRateHidesNoDepeg` (`internal/feed`) |
 | [SO133](bug-SO133-stub-book-disputes-a-crash.md) | a very wide book disputes a crash that it contains | fixed | `TestBookThatContainsACrashDoesNotDisputeIt` (`internal/feed`) |
 | [SO135](bug-SO135-flicker-of-one-side.md) | the flicker of one side counts as a move | fixed | `TestFlickerOfOneSideIsNoMove` (`internal/feed`) |
-| [SO136](bug-SO136-wide-rate-hides-outvoted-vendor.md) | a wide rate hides that a converted vendor is outvoted | fixed | `TestWideRateHidesNoOutvotedVendor` (`internal/feed`) |
-| [SO137](bug-SO137-depeg-without-a-rate-unprices.md) | a depeg with wide books unprices quiet direct pairs | fixed | `TestDepegWithoutARateLeavesDirectBooksPriced` (`internal/feed`) |
+| [SO136](bug-SO136-wide-rate-hides-outvoted-vendor.md) | a wide rate hides that a converted vendor is outvoted | fixed | [the successor of WideRateHidesNoOutvotedVendor](replaced-tests-sources.md) (`internal/feed`) |
 | [SO138](bug-SO138-dips-between-slow-polls.md) | real dips between slow polls make a healthy polled vendor noisy | fixed | `TestDipsBetweenSlowPollsMakeNoVendorNoisy` (`internal/feed`) |
 | [SO139](bug-SO139-wide-book-ends-continuation.md) | a rate ends with the failure of its wide book | fixed | `TestRateContinuesAfterTheFailureOfItsWideBook` (`internal/feed`) |
 | [SO140](bug-SO140-small-skipped-move.md) | a skipped move of under 50 bps adds to an earlier distance | fixed | `TestTimestampsThatWereAheadHideNoFall` (`internal/feed`) |
@@ -476,18 +484,20 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO238](bug-SO238-handshake-confirms-a-halt.md) | each handshake of a dead stream confirms its halt | fixed | `TestHandshakeConfirmsNoHalt` (`internal/feed`) |
 | [SO239](bug-SO239-outlier-refutes-a-backdated-fall.md) | an outlier and its end refute a backdated fall | fixed | `TestReturnToAStoppedBookRefutesNoBackdatedFall` (`internal/feed`) |
 | [SO240](bug-SO240-two-halted-vendors-resume.md) | two halted vendors with dead streams confirm each other | fixed | `TestTwoHaltedVendorsResumeOnlyBesideAThird` (`internal/feed`) |
+| [SO250](bug-SO250-earlier-wide-book-hides-a-fall.md) | an earlier wide book hid a later fall | fixed. The side history keeps every extreme. | `TestFlickerAfterAFallDoesNotHideIt` (`internal/feed`) |
 | [SO251](bug-SO251-flicker-evicts-a-narrow-dissent.md) | a flicker evicted a narrow dissent | fixed | `TestFlickeringSpreadEvictsNoNarrowDissent` (`internal/feed`) |
 | [SO260](bug-SO260-same-sizes-error-hides-indirect-moves.md) | an error with the same sizes still hid three kinds of move | fixed | `TestErrorWithTheSameSizesHidesNoIndirectMove` (`internal/feed`) |
 | [SO261](bug-SO261-cancellation-refutes-a-backdated-fall.md) | a cancellation revived a discarded order | fixed | `TestCancellationInAStoppedBookRefutesNoBackdatedFall` (`internal/feed`) |
 | [SO262](bug-SO262-vendor-without-a-vote-ends-halts.md) | a frozen or wide third vendor ended two halts | fixed | `TestThirdVendorWithoutAVoteEndsNoHalts` (`internal/feed`) |
 | [SO263](bug-SO263-frozen-vendor-causes-dispersion.md) | a vendor that is frozen in other pairs disabled the bound | fixed | `TestFrozenVendorOfOtherPairsCausesNoDispersion` (`internal/feed`) |
 | [SO264](bug-SO264-negative-size-is-a-size.md) | the size after a negative one was a new order | fixed | `TestNegativeSizeIsUnknown` (`internal/feed`) |
+| [SO265](bug-SO265-widening-after-a-locked-book.md) | a book that widens after a last trade or a lock unprices quiet books | fixed. A book that only widens has not moved. | `TestWideningOfALockedBookLeavesQuietBooksPriced` (`internal/feed`) |
 | [SO266](bug-SO266-late-step-hides-a-fall.md) | a step that a wide book showed late hid its later fall | fixed | `TestLateStepOfAWideBookHidesNoLaterFall` (`internal/feed`) |
 | [SO270](bug-SO270-outdated-spread-supersedes-healthy-books.md) | an outdated spread supersedes healthy books | fixed | `TestOutdatedSpreadSupersedesNoHealthyBooks` (`internal/feed`) |
+| [SO271](bug-SO271-overlapping-wide-book-hides-a-fall.md) | an earlier wide book still hides a fall | fixed. A fall of the ask widens the frozen books. | `TestOverlappingWideBookHidesNoFall` (`internal/feed`) |
 | [SO273](bug-SO273-negative-sizes-prove-an-error.md) | negative sizes make an error a proven order | fixed | `TestNegativeSizesProveNoOrder` (`internal/feed`) |
-| [T1](bug-T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |
-| [OP300](logging.md) | A validator stopped voting, and ignored SIGTERM, when its log could not be written | fixed | `TestValidatorVotesAndExitsWhileItsLogCannotBeWritten` (`test`) |
-| OP303 | The documented backup omitted a `key.json` that is a symbolic link | fixed | `TestHomeBackupStartsAValidatorWithAPolicySeedsAndALinkedKey` (`test/operations`) |
-| [SO16b](bug-SO16b-kraken-size-changes.md) | A cancellation at Kraken repeats the last timestamp, and unpriced a thin pair | fixed | `TestCancellationWithTheLastTimestampShowsNoDelay` (`internal/feed`) |
+| [SO281](bug-SO281-same-dispersed-vendors.md) | Dispersed venues gave a firm price 62 bps off | fixed | `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice` (`internal/feed`) |
 | [SO300](cached-polls-and-slow-saves.md) | Polls ignored the `Age` header, and a certified price was 462 bps off | fixed | `TestCachedResponsesSetNoLatePrice` (`internal/feed`) |
 | [SO301](cached-polls-and-slow-saves.md) | `quotes.bin` was never saved while rounds took over 3/4 of the period | fixed | `TestHistoryIsSavedWhileRoundsLeaveNoPause` (`internal/feed`) |
+| [SO302](interval-fusion.md) | A crash with wide spreads has no price | fixed. Every round has bounds. | `TestCrashWithWideSpreadsHasBoundsInEveryRound` (`internal/feed`) |
+| [T1](bug-T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |
