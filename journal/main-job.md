@@ -21,7 +21,7 @@ All ran on one machine of 32 cores, which other tests shared. No run had a wrong
 | `market-crash-dispersed` | 110 to 130 | 6 s | 19 of 24 | 4,488 / 19,440 | 359,180 | 15 missed deadlines |
 | The same, as they resumed | 35 to 70 | 5 s | 24 | 972 / 4,655 | 178,852 | 5 nodes served one round 0.6 s late |
 
-With 16 validators, both crash scenarios passed. No limit of these three scenarios was changed. One criterion was, [for a reason of its own](lab-measurement.md#criteria-that-real-restarts-and-overload-corrected).
+All these runs precede the second fix of [SO281](bug-SO281-same-dispersed-vendors.md#a-second-cause), which changed only the dispersed crash in simulation. With 16 validators, both crash scenarios passed. No limit of these three scenarios was changed. One criterion was, [for a reason of its own](lab-measurement.md#criteria-that-real-restarts-and-overload-corrected).
 
 ## What the runs showed
 
@@ -35,8 +35,8 @@ With 16 validators, both crash scenarios passed. No limit of these three scenari
 ## The other scenarios
 
 They had never run with the fence. Scaled to 15 or 16 validators, these passed: `disks`, `kill-all`, `crashed`, `clock-skew`, `rotating-pauses`, both `storm-pause`, both `byzantine-all`, four of `partition-*`,
-all six `rotate-*`, and the market's except [`market-frozen-vendors`](bug-SO282-lying-third-widens-bounds.md) and `market-manual`. That one had four late members in its first round, and so one pair without an estimate.
+all six `rotate-*`, and the market's except [`market-frozen-vendors`](bug-SO282-lying-third-widens-bounds.md). The first of two runs of `market-manual` had four late members in one round, and so one pair without an estimate.
 
 `oracle-check` ran its short schedule with 11 validators and an upgrade from 9cdf2d5, without clock, disk or network faults. With seed 1, two rounds of 3 s were late at a load average of 120.
-Seed 2 found that a Byzantine member of the test panicked when it forged a round after one of format 1. Every other row with a case held, except the three on coverage.
+Seed 2 found that a Byzantine member of the test panicked when it forged a round after one of format 1. Repeated after that fix, at a load average of 180, it had five late or skipped rounds in a row, and one late sample. Every other row with a case held, except the three on coverage.
 Release 9cdf2d5 fails those too: with seed 1 it lacks 5.1% of the results of `coverage` and 2.0% of `cold-start`, against 4.8% and 4.1% now.

@@ -44,3 +44,25 @@ func TestAgreeingBooksStayFirmBesideDispersedPairs(t *testing.T) {
 	price := sampleBesideDispersedPairs(t, 300, [5][2]float64{{-2, -1}, {-1, 0}, {-1, 1}, {0, 1}, {1, 2}})
 	require.InEpsilon(t, 100, price.Float64(), 1e-4)
 }
+
+// SO281. A clock that is 15 s fast dates every order before the last steps of the other books, which widen it until they overlap.
+func TestFastClockHidesNoDispersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var vendors []scriptedVendor
+		for index := range 5 {
+			vendors = append(vendors, scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+				books := bookMap{"X-USD": newBook(99.4-0.05*float64(index), 2, elapsed)}
+				fall := 0.3 * float64(elapsed/(5*time.Second))
+				books.addBusyBooks("", newBook(100+0.75*float64(index-2)-fall, 2, elapsed))
+				for symbol, book := range books {
+					book.Timestamp = time.Now().Add(-15 * time.Second)
+					books[symbol] = book
+				}
+				return books
+			}})
+		}
+		test := startScriptedTest(t, vendors...)
+		require.Equal(t, chain.NoPrice, test.sampleUntil(2*time.Minute))
+		requireBounds(t, test.feed, 100, 250)
+	})
+}

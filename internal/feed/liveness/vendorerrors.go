@@ -1,12 +1,18 @@
 package liveness
 
-import "math/bits"
+import (
+	"math/bits"
+	"time"
+)
 
 const (
 	// minDisagreeingShare of a vendor's live quotes exceeds those whose ticker means another asset there, or that trade at a premium.
 	minDisagreeingShare = 0.05
 	// minDispersedVendorCount exceeds the vendors that one or two faults make disagree.
 	minDispersedVendorCount = 3
+	// A book that is at most maxDispersedDateLag older than the newest disagrees even if its widened bounds do not. With a fast clock
+	// every book looks late, and most are widened until they overlap.
+	maxDispersedDateLag = 2 * time.Second
 )
 
 // errorKind is a deviation from the other vendors that a healthy one shows in few pairs.
@@ -34,6 +40,7 @@ type ErrorTally struct {
 // AddPair takes a pair after Fusion.FuseTerms. Only narrow bounds refute an outlier.
 func (e *ErrorTally) AddPair(f *Fusion) {
 	isNarrow := f.bounds.getWidth() <= 1+2*f.limits.Tolerance
+	bookCenter, newestAt := f.findBookCenter()
 	var vendors vendorCounter
 	for index := range f.Terms {
 		t := &f.Terms[index]
@@ -41,7 +48,8 @@ func (e *ErrorTally) AddPair(f *Fusion) {
 			continue
 		}
 		e.liveCounts[bits.TrailingZeros32(uint32(t.Vendors))]++
-		if t.bounds.contradictsBook(f.center, f.limits.Tolerance) {
+		if t.bounds.contradictsBook(f.center, f.limits.Tolerance) ||
+			t.isEvidence() && newestAt.Sub(t.datedAt) <= maxDispersedDateLag && t.book.contradictsBook(bookCenter, f.limits.Tolerance) {
 			e.addError(errorDisagreement, t)
 		}
 		if isNarrow && len(t.moves.jumps) > 0 && t.book.measureGap(f.bounds) > outlierRatio {
@@ -54,6 +62,19 @@ func (e *ErrorTally) AddPair(f *Fusion) {
 			e.addError(errorNoise, t)
 		}
 	}
+}
+
+// findBookCenter returns the central range of the books with evidence, and their newest date. Without any, it is unbounded.
+func (f *Fusion) findBookCenter() (center interval, newestAt Instant) {
+	for index := range f.Terms {
+		if t := &f.Terms[index]; t.isEvidence() {
+			newestAt = max(newestAt, t.datedAt)
+		}
+	}
+	if newestAt == 0 {
+		return unbounded, 0
+	}
+	return f.findCentralRange(func(t *Term) interval { return t.book }), newestAt
 }
 
 func (e *ErrorTally) addError(kind errorKind, t *Term) {
