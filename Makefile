@@ -1,4 +1,4 @@
-.PHONY: build test long accuracy liar operations baseline race race-feed lab upgrade lint model mutate typescript generate clean
+.PHONY: build test long accuracy liar deadlines operations baseline race race-feed lab upgrade lint model mutate typescript generate clean
 
 build:
 	go build -o bin/ ./cmd/... ./examples/liquidator ./check/cmd/oracle-check
@@ -27,6 +27,10 @@ race-feed:
 # The Go SDK and a gateway beside a lying endpoint.
 liar:
 	go test ./internal/faulttest/liar -seeds 100
+
+# Power losses and rolling restarts on real processes, which must skip no round.
+deadlines:
+	go test ./test -run 'PowerLossResumes|RollingRestart' -args -deadlines
 
 # The operator's manual, on a network that is over 14 days old.
 operations:

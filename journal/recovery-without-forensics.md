@@ -129,3 +129,8 @@ The first two rows run the disk faults with a `max_clock_skew` of 1 s, and all e
 - **A base that hands over has an unmarked history leaf,** because its successor starts no incarnation. An earlier run failed on the test's own assumption to the contrary. The SDKs now remember such a term.
 
 The tests had mistakes too. A flipped last byte no longer damaged a round, because records of format 2 end in padding.
+
+## The tests of deadlines run alone
+
+The tests of power losses and of the rolling restart allow no skipped round at periods from 500 ms. In `go test ./...`, beside the simulator and at a load of 150 on 32 cores, six of their eight runs skipped a round.
+They keep their limits, and now run with `make deadlines`, which CI calls on the idle machine. Kills of all nodes, with their checks of agreement and durability, stay in the quick tests.

@@ -26,7 +26,15 @@ import (
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of each random fault test")
 	seedCount = flag.Uint64("seeds", 2, "the number of seeds of each random fault test")
+
+	checksDeadlines = flag.Bool("deadlines", false, "run the tests that allow no skipped round, which need an idle machine")
 )
+
+func skipUnlessDeadlinesAreChecked(t *testing.T) {
+	if !*checksDeadlines {
+		t.Skip("needs an idle machine: run `make deadlines`")
+	}
+}
 
 const faultsPerSeed = 6
 

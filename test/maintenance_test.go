@@ -27,6 +27,7 @@ func (c *cluster) moveToSparePort(id int) {
 
 // Each operator acts as soon as the previous one has started its process, so only `ok-to-stop` paces them.
 func TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice(t *testing.T) {
+	skipUnlessDeadlinesAreChecked(t)
 	t.Parallel()
 	runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
 		firstRound := c.readUntil(0, "a round in which all members price all pairs", func(snapshot *client.Snapshot) bool {

@@ -81,6 +81,7 @@ func (c *cluster) requireResumption(random *rand.Rand, all []int, startedCount i
 }
 
 func TestPowerLossResumesWithTheFirstRoundThatIsDueAfterTheStart(t *testing.T) {
+	skipUnlessDeadlinesAreChecked(t)
 	t.Parallel()
 	runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
 		for range faultsPerSeed {
@@ -91,6 +92,7 @@ func TestPowerLossResumesWithTheFirstRoundThatIsDueAfterTheStart(t *testing.T) {
 
 // A quorum waits for the absent members, whose rounds a restart must keep. That costs no round at a period above the wait.
 func TestPowerLossResumesWithABareQuorum(t *testing.T) {
+	skipUnlessDeadlinesAreChecked(t)
 	t.Parallel()
 	const absentMemberWait = 2 * time.Second
 	for period, delay := range map[time.Duration]time.Duration{absentMemberWait / 4: absentMemberWait, absentMemberWait + time.Second: 0} {

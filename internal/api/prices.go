@@ -129,47 +129,54 @@ func (s *Server) servePrice(w http.ResponseWriter, r *request) error {
 	return nil
 }
 
-// loadLastPriced returns the newest round up to newest in which pair has a price. The store tracks
-// that within one listing, so earlier listings are searched from their last round.
-func (s *Server) loadLastPriced(ctx context.Context, pair string, newest selectedRound) (selectedRound, error) {
-	var number uint64
-	findUpTo := func(height uint64) error {
-		return s.workers.RunStep(ctx, func() error {
-			round, err := s.store.LastPriced(pair, height)
-			if err == nil {
-				number = round.Header.Round
-			}
-			return err
-		})
+// findLastPricedRound returns the number of the round that store.LastPriced finds.
+func (s *Server) findLastPricedRound(ctx context.Context, pair string, height uint64) (number uint64, err error) {
+	err = s.workers.RunStep(ctx, func() error {
+		round, err := s.store.LastPriced(pair, height)
+		if err == nil {
+			number = round.Header.Round
+		}
+		return err
+	})
+	return number, err
+}
+
+// searchListings is findLastPricedRound over each listing of pair that ended before newest. It also returns the last round of those.
+func (s *Server) searchListings(ctx context.Context, pair string, newest selectedRound) (number, lastListedRound uint64, err error) {
+	index, err := s.history.loadIndex(ctx)
+	switch {
+	case err != nil:
+		return 0, 0, err
+	case newest.committee.FindPair(pair) < 0 && index.classifyUnlisted(pair, newest.Header.Round) == schema.CodeUnknownPair:
+		return 0, 0, s.explainUnlisted(ctx, pair, newest)
+	case index.hasGap:
+		return 0, 0, store.ErrDamaged
 	}
+	for ending := range index.iterateListingEnds(pair, newest.Header.Round) {
+		lastListedRound = max(lastListedRound, ending.Round)
+		if number, err = s.findLastPricedRound(ctx, pair, ending.Height); !errors.Is(err, store.ErrNotFound) {
+			return number, lastListedRound, err
+		}
+	}
+	return 0, 0, store.ErrNotFound
+}
+
+// loadLastPriced returns the newest round up to newest in which pair has a price.
+func (s *Server) loadLastPriced(ctx context.Context, pair string, newest selectedRound) (selectedRound, error) {
 	selected, isListed := selectedRound{age: newest.age}, newest.committee.FindPair(pair) >= 0
-	err := findUpTo(newest.Header.Height)
+	var lastListedRound uint64
+	number, err := s.findLastPricedRound(ctx, pair, newest.Header.Height)
 	if former := newest.committee.FindFormerPair(pair); err == nil && former != nil {
 		var endings []chain.CertifiedHeader
 		if endings, err = s.store.ListHandovers(former.CommitteeHash, 1); len(endings) > 0 {
-			selected.extraFields = fmt.Appendf(nil, `,"last_listed_round":%d`, endings[0].Round)
+			lastListedRound = endings[0].Round
 		}
 	}
 	if errors.Is(err, store.ErrNotFound) {
-		index, indexErr := s.history.loadIndex(ctx)
-		if indexErr != nil {
-			return selected, indexErr
-		}
-		if !isListed && index.classifyUnlisted(pair, newest.Header.Round) == schema.CodeUnknownPair {
-			return selected, s.explainUnlisted(ctx, pair, newest)
-		}
-		if index.hasGap {
-			return selected, store.ErrDamaged
-		}
-		for ending := range index.iterateListingEnds(pair, newest.Header.Round) {
-			if !isListed && selected.extraFields == nil {
-				selected.extraFields = fmt.Appendf(nil, `,"last_listed_round":%d`, ending.Round)
-			}
-			err = findUpTo(ending.Height)
-			if !errors.Is(err, store.ErrNotFound) {
-				break
-			}
-		}
+		number, lastListedRound, err = s.searchListings(ctx, pair, newest)
+	}
+	if !isListed && lastListedRound != 0 {
+		selected.extraFields = fmt.Appendf(nil, `,"last_listed_round":%d`, lastListedRound)
 	}
 	switch isMissing := errors.Is(err, store.ErrNotFound); {
 	case isMissing && newest.mayBeSuperseded:
