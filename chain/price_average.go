@@ -74,6 +74,14 @@ func NewAverager(genesis *Genesis, pair string, fromMs, toMs int64) *Averager {
 // AddRound takes the successor of the previous round. The first round must be the newest one with
 // a timestamp of at most fromMs, or the chain's first.
 func (a *Averager) AddRound(header *Header, price Price, isListed bool) {
+	a.addRound(header, price, isListed, false)
+}
+
+// AddUncertifiedRound is AddRound for the base of a restart that has no certificate of its own.
+// Such a header proves no skipped round, because a rival may have been certified.
+func (a *Averager) AddUncertifiedRound(header *Header) { a.addRound(header, NoPrice, false, true) }
+
+func (a *Averager) addRound(header *Header, price Price, isListed, isUnknown bool) {
 	previous, endMs := a.previous, header.TimestampMs
 	switch {
 	case previous == nil:
@@ -89,20 +97,14 @@ func (a *Averager) AddRound(header *Header, price Price, isListed bool) {
 		if header.Round > previous.Round+1 {
 			expiryMs, reason = min(expiryMs, previous.TimestampMs+a.genesis.PeriodMs), GapSkipped
 		}
-		if header.IsUnknown(previous.Round + 1) {
+		if header.IsUnknown(previous.Round+1) || isUnknown && reason == GapSkipped {
 			reason = GapUnknown
 		}
 		expiryMs = max(expiryMs, previous.TimestampMs)
 		a.addPreviousPrice(min(expiryMs, endMs))
 		a.addGap(expiryMs, endMs, reason)
 	}
-	a.previous, a.previousPrice, a.isPreviousListed, a.isPreviousUnknown = header, price, isListed, false
-}
-
-// AddUncertifiedRound is AddRound for the base of a restart that has no certificate of its own.
-func (a *Averager) AddUncertifiedRound(header *Header) {
-	a.AddRound(header, NoPrice, false)
-	a.isPreviousUnknown = true
+	a.previous, a.previousPrice, a.isPreviousListed, a.isPreviousUnknown = header, price, isListed, isUnknown
 }
 
 func (a *Averager) addPreviousPrice(endMs int64) {
