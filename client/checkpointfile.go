@@ -101,9 +101,9 @@ type trustedHeader struct {
 	Certificate chain.Certificate `json:"certificate,omitzero"`
 }
 
-func (f checkpointFile) getForkPath() string { return f.path + ".fork" }
-
+func (f checkpointFile) getForkPath() string      { return f.path + ".fork" }
 func (f checkpointFile) getCommitteePath() string { return f.path + ".committee" }
+func (f checkpointFile) getReservePath() string   { return f.path + ".reserve" }
 
 // loadCommittee returns the cached committee, which saves the next process its largest request, or nil.
 func (f checkpointFile) loadCommittee() (committee *chain.Committee) {
@@ -166,8 +166,6 @@ func (f checkpointFile) save(checkpoint *Checkpoint, committee *chain.Committee)
 	}
 	return os.WriteFile(f.getReservePath(), padRecord(nil), 0o644) //nolint:gosec // The proof of a fork is public.
 }
-
-func (f checkpointFile) getReservePath() string { return f.path + ".reserve" }
 
 func padRecord(data []byte) []byte {
 	return append(data, bytes.Repeat([]byte(" "), max(0, forkReserveBytes-len(data)))...)

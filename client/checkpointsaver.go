@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
 	"github.com/pico-markets/oracle/internal/failover"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
@@ -75,7 +76,8 @@ func (s *checkpointSaver) save(ctx context.Context) error {
 	if !s.needsWrite() {
 		return nil
 	}
-	if err := s.compareOtherWriter(ctx, s.saved.Load()); err != nil {
+	truncation, err := s.compareOtherWriter(ctx)
+	if err != nil {
 		return err
 	}
 	lock, err := s.client.file.acquireLock(ctx)
@@ -84,42 +86,51 @@ func (s *checkpointSaver) save(ctx context.Context) error {
 	}
 	defer lock.Close()
 	current := s.client.trust.GetCheckpoint()
-	if err := s.replaceOlderFile(*current); err != nil {
+	if err := s.replaceOlderFile(*current, truncation); err != nil {
 		return err
 	}
 	s.saved.Store(current)
 	return nil
 }
 
-// compareOtherWriter returns the *ForkError if another process has replaced saved with a checkpoint of another branch,
-// as far as the endpoints prove that within maxBackgroundWait. It also fails if ctx is canceled, as Close does before its own write.
-func (s *checkpointSaver) compareOtherWriter(ctx context.Context, saved *Checkpoint) error {
+// compareOtherWriter compares the checkpoint that another process has written. It returns the truncation between the two, and fails
+// at a fork that the endpoints prove within maxBackgroundWait, or until they show whether a restart has dropped the earlier round.
+// It also fails if ctx is canceled, as Close does before its own write.
+func (s *checkpointSaver) compareOtherWriter(ctx context.Context) (*TruncatedError, error) {
 	c := s.client
 	stored, _ := readCheckpoint(c.file.path, c.genesis) // replaceOlderFile reports the error.
-	if stored == nil || stored.Header.Hash() == saved.Header.Hash() {
-		return nil
+	if stored == nil || stored.Header.Hash() == s.saved.Load().Header.Hash() {
+		return nil, nil
 	}
+	earlier, later := stored, c.trust.GetCheckpoint()
+	endpoints, _ := c.pool.OrderEndpoints()
 	proofCtx, cancel := context.WithTimeout(ctx, maxBackgroundWait)
 	defer cancel()
-	endpoints, _ := c.pool.OrderEndpoints()
-	fork := c.trust.FindFork(proofCtx, c.newSource(endpoints[0]), stored.GetCertifiedHeader())
-	if errors.Is(ctx.Err(), context.Canceled) {
-		return cmp.Or(fork, ctx.Err())
+	fork := c.trust.FindFork(proofCtx, source{endpoints[0], c, c.trust, true}, stored.GetCertifiedHeader())
+	if fork != nil || errors.Is(ctx.Err(), context.Canceled) {
+		return nil, cmp.Or(fork, ctx.Err())
 	}
-	return fork
+	if earlier.Header.Round > later.Header.Round {
+		earlier, later = later, earlier
+	}
+	ctx, cancel = context.WithTimeout(ctx, c.options.RequestTimeout)
+	defer cancel()
+	return failover.Hedge(ctx, endpoints, 0, func(ctx context.Context, e *apiclient.Client) (*TruncatedError, error) {
+		return trust.FindTruncation(ctx, c.newSource(e), &earlier.Header, later.GetCertifiedHeader())
+	})
 }
 
 // replaceOlderFile requires the lock. It keeps a newer header of another process, and a truncation that this one has not seen.
-func (s *checkpointSaver) replaceOlderFile(checkpoint Checkpoint) error {
+func (s *checkpointSaver) replaceOlderFile(checkpoint Checkpoint, found *TruncatedError) error {
 	c := s.client
 	stored, err := readCheckpoint(c.file.path, c.genesis)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if stored != nil {
+	if checkpoint.UnconfirmedFrom = c.findUnconfirmedRound(); stored != nil {
 		truncation, seen := checkpoint.Truncation, cmp.Or(c.lastTruncation.Load(), &TruncatedError{})
-		if stored.Truncation != nil && stored.Truncation.Restart > seen.Restart {
-			truncation = trust.MergeTruncations(truncation, stored.Truncation)
+		if other := trust.MergeTruncations(stored.Truncation, found); other != nil && other.Restart > seen.Restart {
+			truncation = trust.MergeTruncations(truncation, other)
 		}
 		if stored.Header.Round > checkpoint.Header.Round {
 			checkpoint = *stored

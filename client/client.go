@@ -194,6 +194,7 @@ func newClient(given Options, isWriter bool) (*Client, error) {
 		file: checkpointFile{options.CheckpointFile, options.Genesis}, tasks: failover.NewTasks(),
 		connectSlots: make(chan struct{}, maxConcurrentConnects), provingSlots: semaphore.NewWeighted(maxProvingStreams),
 		endpoints: map[*apiclient.Client]*endpointState{}, listings: format1Listings{pairs: map[string]termRange{}},
+		views: viewSet{views: map[*View]struct{}{}},
 	}
 	c.forked, c.markForked = context.WithCancel(context.Background())
 	// These fail only for a size below 1.
@@ -221,6 +222,9 @@ func newClient(given Options, isWriter bool) (*Client, error) {
 		Endpoints: endpoints, Timeout: options.RequestTimeout, HedgeDelay: options.HedgeDelay, IsHedgeAdaptive: given.HedgeDelay == 0,
 		Probe: c.probeEndpoint, OnError: options.OnEndpointError, Tasks: c.tasks,
 	})
+	for _, e := range endpoints {
+		c.newSource(e).scheduleRechecks(c.trust.GetCheckpoint().UnconfirmedFrom)
+	}
 	return c, nil
 }
 
@@ -233,6 +237,10 @@ func (c *Client) loadRoot() error {
 	// An old genesis file fails only the verified reads, so that such a client can still ask for a status.
 	switch stored, err := readCheckpoint(c.file.path, c.genesis); {
 	case err == nil:
+		if stored.UnconfirmedFrom != 0 {
+			// Keys that have retired before the oldest usable root of trust must raise no alarm.
+			stored.UnconfirmedFrom = max(stored.UnconfirmedFrom, c.genesis.RoundAt(c.now().Add(-c.options.MaxCheckpointAge).UnixMilli()))
+		}
 		c.trust = c.newVerifier(stored)
 		if err := c.trust.CheckRoot(); err != nil {
 			return fmt.Errorf("checkpoint file %s: %w", c.file.path, err)

@@ -61,7 +61,8 @@ func (c *Client) ExportOrphan(ctx context.Context, round uint64) (*Bundle, error
 
 // fetchOrphan returns the audited orphan that committee has certified for round.
 func (c *Client) fetchOrphan(ctx context.Context, e *apiclient.Client, round uint64, committee *chain.Committee) (*Audit, error) {
-	list, err := apiclient.GetJSON[schema.OrphanList](ctx, e, "/v1/orphans", schema.MaxReportElements)
+	path := fmt.Sprintf("/v1/orphans?after=%d", round-min(round, schema.MaxHandoverElements))
+	list, err := apiclient.GetJSON[schema.OrphanList](ctx, e, path, schema.MaxReportElements)
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,11 @@ const latestRoundKey = 0
 // GetLatestRound returns the newest round, never one older than the client had seen before the
 // call. If no endpoint has a fresh round, a *StaleError carries the newest one.
 func (c *Client) GetLatestRound(ctx context.Context) (*Snapshot, error) {
-	snapshot, err := c.readLatestRound(ctx)
+	return requireFresh(c.readLatestRound(ctx))
+}
+
+// requireFresh returns snapshot, unless err is set or its CheckAge fails.
+func requireFresh(snapshot *Snapshot, err error) (*Snapshot, error) {
 	if err == nil {
 		err = snapshot.CheckAge()
 	}

@@ -153,9 +153,7 @@ func (c *Client) fetchPairResults(ctx context.Context, e *apiclient.Client, pair
 }
 
 // hasHistoryProofs reports whether the network has reached format 2. Nodes of earlier releases refuse a request for proofs.
-func hasHistoryProofs(checkpoint *Checkpoint) bool {
-	return checkpoint.Header.FormatVersion != chain.Format1
-}
+func hasHistoryProofs(root *Checkpoint) bool { return root.Header.FormatVersion != chain.Format1 }
 
 // verifyPairRounds checks that rounds are consecutive rounds of the trusted chain, and hold the results of pair.
 func (s source) verifyPairRounds(

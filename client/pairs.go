@@ -29,8 +29,7 @@ func (c *Client) GetPairs(ctx context.Context) (*PairList, error) {
 	if err != nil {
 		return nil, err
 	}
-	header := &latest.Header
-	current := latest.Committee
+	header, current := &latest.Header, latest.Committee
 	upcomingHash, effectiveRound := cmp.Or(header.PendingCommitteeHash, header.CommitteeHash), header.ActivationRound
 	if header.IsHandover() {
 		upcomingHash, effectiveRound = header.NextCommitteeHash, header.Round+1
@@ -47,8 +46,7 @@ func (c *Client) GetPairs(ctx context.Context) (*PairList, error) {
 	for _, pair := range current.Pairs {
 		listing := PairListing{Pair: pair, Status: schema.StatusListed}
 		if upcoming.FindPair(pair) < 0 {
-			listing.Status = schema.StatusPendingDelisting
-			listing.EffectiveRound = effectiveRound
+			listing.Status, listing.EffectiveRound = schema.StatusPendingDelisting, effectiveRound
 		}
 		list.Pairs = append(list.Pairs, listing)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // newRestartedNetwork has rounds 1 to 5 of newNetwork, and rounds 10 to 13 after restart 10.
@@ -199,6 +200,19 @@ func TestOrphanIsExportedAndAudited(t *testing.T) {
 	require.ErrorContains(t, err, "no restart has dropped round 3")
 }
 
+func TestOrphanBeyondTheFirstPageIsExported(t *testing.T) {
+	t.Parallel()
+	before, network := newNetwork(300), newNetwork(5)
+	network.Restart(400)
+	network.AddRounds(1)
+	node := startNode(t, network)
+	for round := uint64(6); round <= 300; round++ {
+		require.NoError(t, node.Store.PutOrphan(before.Rounds[round], before.Transcripts[round]))
+	}
+	_, err := newClient(t, network, client.Options{}, node.URL).ExportOrphan(newContext(t), 300)
+	require.NoError(t, err)
+}
+
 func TestReadOfHistoryDiscoversATruncation(t *testing.T) {
 	t.Parallel()
 	network := newRestartedNetwork(true)
@@ -227,6 +241,12 @@ func TestGapBeforeAnUncertifiedBaseIsUnknown(t *testing.T) {
 		require.Equal(t, &client.UnknownError{Round: 3}, err)
 	}
 	requireAuthenticPrice(t, network, oracle, pastReads["time"], 2)
+
+	var incomplete *client.GapError
+	_, err := oracle.GetAverage(ctx, "BTC-USD", getTime(2000), getTime(11_000))
+	require.ErrorAs(t, err, &incomplete)
+	require.Equal(t, []chain.Gap{{FromMs: getTime(3000).UnixMilli(), ToMs: getTime(10_000).UnixMilli(), Reason: chain.GapUnknown}},
+		incomplete.Average.Gaps)
 }
 
 // The next committee keeps the incarnation, so the leaf of this base is not marked.
@@ -257,4 +277,55 @@ func TestUncertifiedHandoverProvesNoPrice(t *testing.T) {
 	require.ErrorIs(t, err, chain.ErrInvalidSignature)
 	_, err = newClient(t, network, client.Options{}, startNode(t, network).URL).GetPriceAt(newContext(t), "BTC-USD", 4)
 	require.ErrorIs(t, err, client.ErrUnknown)
+}
+
+// The checkpoint precedes the restart's base, and the first endpoint still has the dropped rounds.
+func TestOrphansCauseNoTruncationInAClientThatHasNotReadThem(t *testing.T) {
+	t.Parallel()
+	network := newRestartedNetwork(true)
+	network.AddRound(chaintest.Options{Round: 100})
+	openClient := func(t *testing.T) *client.Client {
+		return newMemoryClient(t, network, newOptionsWithCheckpoint(t, newNetwork(3)), newMemoryHost(newNetwork(8)), newMemoryHost(network))
+	}
+	runEach(t, latestReads, func(t *testing.T, read latestRead) {
+		oracle := openClient(t)
+		snapshot, err := read(t, oracle)
+		require.NoError(t, err)
+		require.Equal(t, *network.Tip.Header, snapshot.Header)
+		require.Nil(t, oracle.GetTruncation())
+	})
+	runEach(t, pastReads, func(t *testing.T, read pastRead) { requireAuthenticPrice(t, network, openClient(t), read, 4) })
+}
+
+// One process has returned an orphan. The other has never seen one, and prefers an endpoint that lacks the restart's rounds.
+func TestSharedCheckpointFileKeepsATruncation(t *testing.T) {
+	t.Parallel()
+	network := newRestartedNetwork(true)
+	runEach(t, map[string][]int{"the orphan is saved first": {0, 1}, "it is saved last": {1, 0}}, func(t *testing.T, closeOrder []int) {
+		options, current := newOptionsWithCheckpoint(t, newNetwork(3)), newMemoryHost(network)
+		before, after := newMemoryHost(newNetwork(8)), current.overridePath("/v1/rounds/8", refuseRequest)
+		options.OnTruncation = func(*client.TruncatedError) {}
+		clients := []*client.Client{
+			newMemoryClient(t, network, options, before, current), newMemoryClient(t, network, options, after, current),
+		}
+		for _, index := range closeOrder {
+			_, err := clients[index].GetRound(t.Context(), []uint64{8, 13}[index])
+			require.NoError(t, err)
+			require.NoError(t, clients[index].Close())
+		}
+		require.Equal(t, &client.TruncatedError{BaseRound: 5, Restart: 10, LostRound: 8},
+			newMemoryClient(t, network, options, current).GetTruncation())
+	})
+}
+
+// The client has verified one round 5, and the restart's base is an uncertified rival of it.
+func TestRivalBaseRaisesNoForkAlarm(t *testing.T) {
+	t.Parallel()
+	network, before := newRestartedNetwork(false), newNetwork(4)
+	before.AddRound(newConstantPrices(chain.MinPrice))
+	_, err := newMemoryClient(t, network, newOptionsWithCheckpoint(t, before), newMemoryHost(network)).GetLatestRound(t.Context())
+	if err != nil {
+		require.ErrorIs(t, err, client.ErrFork)
+	}
+	knownbug.ExpectFailure(t, "CL310", err)
 }

@@ -157,7 +157,7 @@ func (c *Client) VerifyRoundJSON(ctx context.Context, data []byte) (*Snapshot, e
 		if err != nil {
 			return nil, err
 		}
-		snapshots, err := c.newSource(e).verifyRounds(ctx, []*chain.Round{round}, decoded.History)
+		snapshots, err := source{e, c, c.trust, true}.verifyRounds(ctx, []*chain.Round{round}, decoded.History)
 		if err != nil {
 			return nil, err
 		}

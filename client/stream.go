@@ -57,15 +57,14 @@ func (s *Subscription) followStream(e *apiclient.Client) error {
 	if s.parent != nil {
 		connection.nextRound = s.parent.Round + 1
 	}
-	if connection.nextRound == 0 || s.skipsBacklog {
-		connection.isAtLatest = true
-		connection.minRound = max(connection.nextRound, s.client.getNewestRound())
-		return connection.follow(0)
-	}
-	return connection.follow(connection.nextRound)
+	return connection.follow()
 }
 
-func (s *stream) follow(from uint64) error {
+func (s *stream) follow() error {
+	from := s.nextRound
+	if from == 0 || s.skipsBacklog {
+		from, s.isAtLatest, s.minRound = 0, true, max(s.nextRound, s.client.getNewestRound())
+	}
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	go func() {
 		defer close(s.rounds)
@@ -120,10 +119,8 @@ func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 	}
 	s.lag.waitTime += time.Since(start)
 
-	last := rounds[len(rounds)-1]
-	s.parent = &last.Header
-	s.nextRound = last.Header.Round + 1
-	s.isAtLatest = false
+	s.parent = &rounds[len(rounds)-1].Header
+	s.nextRound, s.isAtLatest = s.parent.Round+1, false
 	s.extraDelay -= s.extraDelay / 8
 	if streamed := &c.endpoints[e].streamedRound; s.parent.Round > streamed.Load() {
 		streamed.Store(s.parent.Round)
@@ -199,14 +196,21 @@ func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Sn
 	return nil, trust.MarkUnverifiable(err)
 }
 
-func (s *stream) getSource() source { return source{s.endpoint, s.client, s.verifier} }
+func (s *stream) getSource() source { return source{s.endpoint, s.client, s.verifier, false} }
 
 // verifyBatch verifies consecutive rounds. A view does not wait for the certificate of a restart's base, whose successor replaces it.
 func (s *stream) verifyBatch(ctx context.Context, rounds []*chain.Round) ([]*Snapshot, error) {
 	if s.skipsBacklog {
 		return s.getSource().verifyRounds(ctx, rounds, nil)
 	}
-	return s.getSource().verifyPastRounds(ctx, rounds)
+	snapshots, err := s.getSource().verifyPastRounds(ctx, rounds)
+	if errors.Is(err, trust.ErrRetired) && s.verifier != s.client.trust {
+		// No other read advances this verifier to a round that proves the retired committee's.
+		if latest, err := s.endpoint.GetLatestRound(ctx, false); err == nil {
+			_, _ = s.getSource().verifyRounds(ctx, []*chain.Round{latest.Round}, nil)
+		}
+	}
+	return snapshots, err
 }
 
 // verifyLatestRounds verifies the first rounds of a stream from the latest round.

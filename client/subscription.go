@@ -84,8 +84,7 @@ func (c *Client) SubscribeAfter(ctx context.Context, parent *chain.Header) *Subs
 }
 
 func (c *Client) startSubscription(ctx context.Context, s *Subscription) *Subscription {
-	s.client, s.verifier = c, cmp.Or(s.verifier, c.trust)
-	s.batches = make(chan []*Snapshot)
+	s.client, s.verifier, s.batches = c, cmp.Or(s.verifier, c.trust), make(chan []*Snapshot)
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(s.batches)
@@ -104,10 +103,7 @@ func (s *Subscription) Next(ctx context.Context) (*Snapshot, error) {
 		return nil, err
 	}
 	s.pending = batch[1:]
-	if err := batch[0].CheckAge(); err != nil {
-		return nil, err
-	}
-	return batch[0], nil
+	return requireFresh(batch[0], nil)
 }
 
 // NextBatch waits for one or more next rounds, whatever their age.
@@ -179,10 +175,8 @@ func (s *Subscription) followEachEndpoint() (hasDelivered bool, _ error) {
 		e := endpoints[slices.IndexFunc(endpoints, func(e *apiclient.Client) bool { return !slices.Contains(tried, e) })]
 		tried = append(tried, e)
 
-		previous := s.parent
-		start := time.Now()
-		err := s.followStream(e)
-		err = s.client.findHiddenFork(s.ctx, e, err)
+		previous, start := s.parent, time.Now()
+		err := s.client.findHiddenFork(s.ctx, e, s.followStream(e))
 		if s.ctx.Err() != nil && !errors.Is(err, ErrFork) {
 			return false, nil
 		}

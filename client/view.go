@@ -96,17 +96,8 @@ func (v *View) getSnapshot(state *viewState) (*Snapshot, error) {
 
 // GetLatestRound returns the newest round, for reads that must all come from one round. It fails
 // with a *StaleError, with ErrUnavailable before the first round, or as WaitForRound does permanently.
-func (v *View) GetLatestRound() (*Snapshot, error) { return v.getFreshSnapshot(v.state.Load()) }
-
-func (v *View) getFreshSnapshot(state *viewState) (*Snapshot, error) {
-	snapshot, err := v.getSnapshot(state)
-	if err == nil {
-		err = snapshot.CheckAge()
-	}
-	if err != nil {
-		return nil, err
-	}
-	return snapshot, nil
+func (v *View) GetLatestRound() (*Snapshot, error) {
+	return requireFresh(v.getSnapshot(v.state.Load()))
 }
 
 // GetPrice returns the price of pair in the newest round. It fails as GetLatestRound and Snapshot.GetPrice do.
@@ -157,7 +148,7 @@ func (v *View) WaitForRound(ctx context.Context, after uint64) (*Snapshot, error
 	for isReportDue := false; ; {
 		state := v.state.Load()
 		timeout := min(c.genesis.Period(), maxHaltReportInterval)
-		snapshot, err := v.getFreshSnapshot(state)
+		snapshot, err := requireFresh(v.getSnapshot(state))
 		isSuperseded := err == nil && snapshot.Header.Round > after && snapshot.Header.Round < minRound
 		if isSuperseded {
 			err = fmt.Errorf("%w: the view has round %d, and the client has verified round %d", ErrUnavailable, state.getRound(), minRound)
@@ -190,9 +181,6 @@ type viewSet struct {
 func (s *viewSet) addView(view *View) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.views == nil {
-		s.views = map[*View]struct{}{}
-	}
 	s.views[view] = struct{}{}
 }
 

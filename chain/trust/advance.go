@@ -1,7 +1,9 @@
 package trust
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +15,11 @@ type Advance struct {
 	From, To *Checkpoint
 	// handovers begin the terms that To adds.
 	handovers []*chain.CertifiedHeader
+}
+
+// GetFirstRound returns the round from which on the handovers need a comparison.
+func (a *Advance) GetFirstRound() uint64 {
+	return cmp.Or(a.From.UnconfirmedFrom, a.From.Header.Round+1)
 }
 
 // dropsPendingChange reports whether a committee that was about to retire has not handed over to the approved successor.
@@ -51,7 +58,7 @@ func (v *Verifier) prepareAdvance(ctx context.Context, source Source, root *Chec
 // if the last committee has handed over, and is a *ForkError if an earlier one has named two successors.
 // After any other error, source has confirmed nothing.
 func (v *Verifier) CompareHandovers(ctx context.Context, source Source, advance *Advance) error {
-	terms := advance.To.Terms[len(advance.From.Terms)-1:]
+	terms := advance.To.Terms[advance.To.FindTermIndex(advance.GetFirstRound()):]
 	for {
 		page, err := source.GetHandovers(ctx, terms[0].CommitteeHash)
 		if err != nil || len(page) == 0 {
@@ -79,16 +86,33 @@ func (v *Verifier) reportOtherHandover(
 	if err := v.VerifyCertificate(ctx, source, handover); err != nil {
 		return err
 	}
-	if last := &advance.To.Header; committeeHash == last.NextCommitteeHash || handover.NextCommitteeHash == last.NextCommitteeHash {
-		return fmt.Errorf("round %d: %w in round %d, as another endpoint shows", last.Round, ErrRetired, handover.Round)
-	}
 	trusted := advance.To.GetCertifiedHeader()
+	errRetired := fmt.Errorf("round %d: %w in round %d, as an endpoint shows", trusted.Round, ErrRetired, handover.Round)
+	isSameHandover := committeeHash == trusted.CommitteeHash && handover.NextCommitteeHash == trusted.NextCommitteeHash
+	if isSameHandover || committeeHash == trusted.NextCommitteeHash {
+		return errRetired
+	}
 	for _, own := range advance.handovers {
 		if own.CommitteeHash == committeeHash {
 			trusted = own
 		}
 	}
-	return v.RaiseFork(ctx, source, &ForkError{Trusted: *trusted, Conflicting: *handover})
+	// The advance is refused even if the alarm fails.
+	return errors.Join(v.RaiseFork(ctx, source, &ForkError{Trusted: *trusted, Conflicting: *handover}), errRetired)
+}
+
+// CompareAdvance is CompareHandovers, whose ErrRetired also covers a stale header that a restart has dropped.
+// A checkpoint at such an orphan would report the truncation of rounds that no caller has received.
+func (v *Verifier) CompareAdvance(ctx context.Context, source Source, advance *Advance) error {
+	header := &advance.To.Header
+	if err := v.CompareHandovers(ctx, source, advance); err != nil || !v.IsStale(advance.To) {
+		return err
+	}
+	first, err := source.GetFirstHeader(ctx, header.Round)
+	if err != nil || NewTruncation(header, &first.Header) == nil || v.VerifyCertificate(ctx, source, first) != nil {
+		return nil //nolint:nilerr // An unproven claim refuses nothing.
+	}
+	return fmt.Errorf("round %d: %w, or restarted without it in round %d", header.Round, ErrRetired, first.Incarnation)
 }
 
 // VerifyUnretired checks that header is certified by a committee that the checkpoint does not know as retired.

@@ -26,6 +26,8 @@ type Checkpoint struct {
 	EarlyRound Arrival `json:"early_round,omitzero"`
 	// Truncation is set until the reader acknowledges it.
 	Truncation *TruncatedError `json:"truncation,omitzero"`
+	// UnconfirmedFrom is set in a file whose writer lacked an endpoint's answer about the handovers from that round on.
+	UnconfirmedFrom uint64 `json:"unconfirmed_from,omitzero"`
 }
 
 // Term states that a committee certifies the rounds from FirstRound until the next term begins.
@@ -117,7 +119,7 @@ func checkStoredCertificate(genesis *chain.Genesis, committee *chain.Committee, 
 	if len(header.Certificate.Signers) == 0 {
 		return nil
 	}
-	if err := header.Verify(genesis.NetworkID(), committee, &header.Certificate); err != nil {
+	if err := header.VerifyLink(genesis.NetworkID(), committee, &header.Certificate); err != nil {
 		return fmt.Errorf("the file is damaged, replace it with a trusted copy: %w", err)
 	}
 	return nil

@@ -82,9 +82,8 @@ func (v *Verifier) FindFork(ctx context.Context, source Source, headers ...*chai
 	return nil
 }
 
-// findTruncation takes the certified header later, which does not descend from trusted. It returns the restart that explains that,
-// or nil for a fork.
-func findTruncation(ctx context.Context, source Source, trusted *chain.Header, later *chain.CertifiedHeader) (*TruncatedError, error) {
+// FindTruncation takes the certified header later. It returns the restart that has dropped trusted from its chain, or nil.
+func FindTruncation(ctx context.Context, source Source, trusted *chain.Header, later *chain.CertifiedHeader) (*TruncatedError, error) {
 	first := later
 	if later.Supersedes(trusted) && later.PreviousRound >= trusted.Round {
 		var err error

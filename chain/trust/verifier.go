@@ -1,3 +1,5 @@
+// Package trust decides which headers belong to the chain of a root of trust. It does no I/O: the caller supplies
+// unverified documents through a Source, the time through a function, and stores the Checkpoint itself.
 package trust
 
 import (
@@ -27,7 +29,7 @@ type Source interface {
 	GetFirstHeader(ctx context.Context, round uint64) (*chain.CertifiedHeader, error)
 	// FindHistoryProof returns the leaf at index under the history root of later.
 	FindHistoryProof(ctx context.Context, later *chain.Header, index uint64) (*chain.HistoryProof, error)
-	// CrossCheck calls Verifier.CompareHandovers for the reader's other sources, and returns the first ErrRetired or ErrFork.
+	// CrossCheck calls Verifier.CompareAdvance for the reader's other sources, and returns the first ErrRetired or ErrFork.
 	CrossCheck(ctx context.Context, advance *Advance) error
 }
 
@@ -177,7 +179,7 @@ func (v *Verifier) checkLinks(ctx context.Context, source Source, headers []*cha
 	}
 	for index, header := range headers {
 		if err := v.checkForm(header); err != nil {
-			return MarkUnverifiable(err)
+			return err
 		}
 		if index == 0 {
 			continue
@@ -190,7 +192,7 @@ func (v *Verifier) checkLinks(ctx context.Context, source Source, headers []*cha
 }
 
 func (v *Verifier) checkForm(header *chain.CertifiedHeader) error {
-	return cmp.Or(header.CheckFormat(), v.GetCheckpoint().checkForm(&header.Header), header.CheckHash())
+	return MarkUnverifiable(cmp.Or(header.CheckFormat(), v.GetCheckpoint().checkForm(&header.Header), header.CheckHash()))
 }
 
 // verifyLastHeader returns a checkpoint whose chain holds the last of the linked headers, and whether only its own certificate
@@ -262,11 +264,8 @@ func (v *Verifier) LoadCommittee(ctx context.Context, source Source, hash chain.
 // VerifyCertificate checks the certificate of header, or of the restart whose base it is, under the committee that header names.
 // It does not check that this committee was active.
 func (v *Verifier) VerifyCertificate(ctx context.Context, source Source, header *chain.CertifiedHeader) error {
-	if err := v.checkForm(header); err != nil {
-		return MarkUnverifiable(err)
-	}
-	if v.hasCertificate(header) {
-		return nil
+	if err := v.checkForm(header); err != nil || v.hasCertificate(header) {
+		return err
 	}
 	committee, err := v.LoadCommittee(ctx, source, header.CommitteeHash)
 	if err != nil {
