@@ -29,6 +29,9 @@ func (s *Syncer) Extend(ctx context.Context, source Source, rounds []*chain.Roun
 		if err := s.verifyTerm(ctx, source, parent, term); err != nil {
 			return err
 		}
+		if err := s.crossCheck(ctx, source, []chain.CertifiedHeader{chain.NewCertifiedHeader(term[len(term)-1])}); err != nil {
+			return err
+		}
 		if err := s.appendRounds(source, term); err != nil {
 			return err
 		}

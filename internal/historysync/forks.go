@@ -89,32 +89,6 @@ func (f *forkSearch) searchRange(ctx context.Context, low, high, step uint64) {
 	}
 }
 
-// compareHandovers finds a fork that a jump has passed over, where the store has handovers and no rounds. It returns
-// the store's *ForkError, or nil.
-func (s *Syncer) compareHandovers(ctx context.Context, source Source) (alarm error) {
-	for _, gap := range s.store.ListGaps() {
-		if gap.IsDamaged || gap.FirstHeight == firstHeight {
-			continue
-		}
-		before, beforeErr := s.store.RoundAtHeight(gap.FirstHeight - 2)
-		after, afterErr := s.store.RoundAtHeight(gap.LastHeight + 2)
-		if beforeErr != nil || afterErr != nil {
-			continue
-		}
-		// A failure leaves a list short, which raises no alarm.
-		stored, _ := s.store.ListHandovers(before.Header.NextCommitteeHash, PageSize)
-		others, _ := source.FetchHandovers(ctx, before.Header.NextCommitteeHash, PageSize)
-		stored = append(stored, chain.NewCertifiedHeader(after))
-		for index := range min(len(stored), len(others)) {
-			if stored[index].Hash() != others[index].Hash() {
-				alarm = cmp.Or(alarm, s.recordForkPair(stored[index], others[index]))
-				break
-			}
-		}
-	}
-	return alarm
-}
-
 // CompareChains compares the stored chain with that of the node with status, which no stream does if the node is not ahead.
 // It records a fork between them or one that the node holds, and follows a restart that has dropped stored rounds.
 // The error is otherwise that of SearchFork.
@@ -133,6 +107,9 @@ func (s *Syncer) CompareChains(ctx context.Context, source HTTPSource, status *s
 		return cmp.Or(s.compareHandovers(ctx, source), err)
 	}
 	err = s.SearchFork(ctx, source, newest.Header.Height)
+	if err == nil && (newest.Header.FollowsRestart() || !newest.IsCertified()) {
+		return s.compareAfterRestart(ctx, source, &newest.Header)
+	}
 	if !errors.Is(err, store.ErrConflict) {
 		return err
 	}
@@ -141,6 +118,17 @@ func (s *Syncer) CompareChains(ctx context.Context, source HTTPSource, status *s
 		return restartErr
 	}
 	return errors.Join(err, restartErr)
+}
+
+// compareAfterRestart takes a stored base or its child. The round of source at that height passes as one that the restart has dropped,
+// so it compares the round with that number, and the handovers. It returns the store's *ForkError, or nil.
+func (s *Syncer) compareAfterRestart(ctx context.Context, source HTTPSource, stored *chain.Header) error {
+	if round, err := fetchRound(ctx, source, getPosition(stored)); err == nil {
+		if err := s.store.RecordFork(round); errors.Is(err, store.ErrFork) {
+			return err
+		}
+	}
+	return s.compareHandovers(ctx, source)
 }
 
 // importForks passes a node's alarm on, because that node no longer streams either branch. It returns the store's *ForkError, or nil.

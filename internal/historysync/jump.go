@@ -43,6 +43,9 @@ func (s *Syncer) Jump(ctx context.Context, source HTTPSource, number uint64) err
 	if err := s.storeCommittees(ctx, source, &target.Header); err != nil {
 		return err
 	}
+	if err := s.crossCheck(ctx, source, append(slices.Clip(jump.Handovers), chain.NewCertifiedHeader(target))); err != nil {
+		return err
+	}
 
 	s.tipMutex.Lock()
 	defer s.tipMutex.Unlock()

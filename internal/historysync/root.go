@@ -86,6 +86,11 @@ func (r *Root) CheckAge() error {
 	return nil
 }
 
+// isStale counts the age of the genesis header from the genesis time.
+func (r *Root) isStale(header *chain.Header) bool {
+	return r.genesis.IsStale(max(r.genesis.QuoteTimeMs(header), r.genesis.GenesisTimeMs), r.now().UnixMilli())
+}
+
 // ObserveTip must follow each write of a newest round. The operator has trusted one expired root, not those of later outages.
 func (r *Root) ObserveTip() {
 	if trust.CheckRootAge(r.genesis, r.store.LatestHeader(), chain.MaxRetirementAge, r.now()) == nil {

@@ -113,7 +113,7 @@ func (s *Store) RecordForkPair(first, second *chain.Round) error {
 	for _, round := range []*chain.Round{first, second} {
 		committee, err := s.findUnexpiredCommittee(round.Header.CommitteeHash)
 		if err == nil {
-			err = round.Header.Verify(s.LatestHeader().NetworkID, committee, &round.Certificate)
+			err = round.Header.VerifyLink(s.LatestHeader().NetworkID, committee, &round.Certificate)
 		}
 		if err != nil {
 			return fmt.Errorf("round %d proves no fork: %w", round.Header.Round, err)
@@ -127,7 +127,7 @@ func (s *Store) findUnexpiredCommittee(hash chain.Hash) (*chain.Committee, error
 	if s.Latest() == nil {
 		return nil, ErrNotPublished
 	}
-	oldestHash := s.findOldestUnexpiredCommittee()
+	oldestHash := s.FindOldestUnexpiredCommittee()
 	committee, err := s.Committee(s.LatestHeader().NextCommitteeHash)
 	for err == nil && committee.Hash() != hash {
 		if committee.Hash() == oldestHash {
@@ -138,8 +138,8 @@ func (s *Store) findUnexpiredCommittee(hash chain.Hash) (*chain.Committee, error
 	return committee, err
 }
 
-// findOldestUnexpiredCommittee returns the oldest committee that the readable data proves to be unexpired.
-func (s *Store) findOldestUnexpiredCommittee() chain.Hash {
+// FindOldestUnexpiredCommittee returns the oldest committee that the readable data proves to be unexpired.
+func (s *Store) FindOldestUnexpiredCommittee() chain.Hash {
 	cutoffMs := s.getExpiryCutoffMs()
 	if atCutoff, err := s.RoundAtOrBeforeTime(cutoffMs); err == nil {
 		return atCutoff.Header.NextCommitteeHash

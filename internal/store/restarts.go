@@ -197,6 +197,8 @@ func isDroppedBy(round, later *chain.Round) bool {
 }
 
 // isSeparatedByRestart reports whether two rounds that contradict each other prove no fork.
+// No restart explains two handovers of one committee.
 func isSeparatedByRestart(a, b *chain.Round) bool {
-	return !a.IsCertified() || !b.IsCertified() || isDroppedBy(a, b) || isDroppedBy(b, a)
+	areRivalHandovers := a.Header.IsHandover() && b.Header.IsHandover() && a.Header.CommitteeHash == b.Header.CommitteeHash
+	return !areRivalHandovers && (!a.IsCertified() || !b.IsCertified() || isDroppedBy(a, b) || isDroppedBy(b, a))
 }

@@ -1,0 +1,101 @@
+package gateway
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+)
+
+// retiredKeyForgeries continue a branch from round 1 with the keys of the genesis committee.
+var retiredKeyForgeries = map[string]func(*apitest.Network){
+	"no handover":            func(*apitest.Network) {},
+	"restart":                func(forged *apitest.Network) { forged.Restart(200) },
+	"handover to other keys": func(forged *apitest.Network) { forged.HandOver(100, chaintest.NewPairs(3)) },
+	"restart and handover":   func(forged *apitest.Network) { forged.Restart(100); forged.HandOver(100, chaintest.NewPairs(3)) },
+	"uncertified handover":   forgeUncertifiedHandover,
+}
+
+// forgeUncertifiedHandover hands over to other keys in the next round, with only the certificate of a restart.
+func forgeUncertifiedHandover(forged *apitest.Network) {
+	parent, next := forged.Tip, forged.NewCommittee(100, 4, chaintest.NewPairs(3))
+	handover := forged.AddRound(chaintest.Options{})
+	handover.Header.NextCommitteeHash = next.Hash()
+	forged.Tip = parent.Extend(handover, next)
+	handover.Certificate = forged.Restart(100)
+	forged.Tip.Incarnation = 0
+}
+
+// newForgedBranch returns a chain whose genesis committee retires early, and a branch of those keys. Both end with round 200.
+func newForgedBranch(forge func(*apitest.Network)) (genuine, forged *apitest.Network) {
+	genuine = newNetwork(1)
+	forged = newBranch(genuine)
+	genuine.AddRounds(8)
+	genuine.HandOver(4, chaintest.NewPairs(3))
+	genuine.AddRounds(200 - int(genuine.Tip.Header.Round))
+	forge(forged)
+	forged.AddRound(chaintest.Options{Round: 200, Price: func(int, int) chain.Price { return chain.MinPrice }})
+	return genuine, forged
+}
+
+func TestHonestUpstreamExposesRetiredKeysAfterItsOutage(t *testing.T) {
+	t.Parallel()
+	for name, forge := range retiredKeyForgeries {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			genuine, forged := newForgedBranch(forge)
+			isReleased := make(chan struct{})
+			honest := genuine.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("/v1/", isReleased)})
+			gateway := newGateway(t, genuine, forged.StartNode(t, apitest.NodeOptions{}).URL, honest.URL).start()
+			gateway.waitForResponse("/v1/rounds/200", http.StatusOK, forged.Tip.Header.Hash().String())
+			close(isReleased)
+			gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
+		})
+	}
+}
+
+// The forged chain ends with the first round after a restart, which precedes the real handover.
+func TestForgedRestartWithinTheTermRaisesTheAlarm(t *testing.T) {
+	t.Parallel()
+	genuine, _ := newForgedBranch(func(*apitest.Network) {})
+	forged, isReleased := newBranch(genuine), make(chan struct{})
+	forged.Restart(5)
+	forged.AddRounds(1)
+	honest := genuine.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("/v1/", isReleased)})
+	gateway := newGateway(t, genuine, forged.StartNode(t, apitest.NodeOptions{}).URL, honest.URL).start()
+	gateway.waitForResponse("/v1/rounds/5", http.StatusOK, forged.Tip.Header.Hash().String())
+	close(isReleased)
+	gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
+}
+
+func TestRetiredKeysCannotForgeAPriceBesideAnHonestUpstream(t *testing.T) {
+	t.Parallel()
+	for name, forge := range retiredKeyForgeries {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			genuine, forged := newForgedBranch(forge)
+			honest := genuine.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					time.Sleep(200 * time.Millisecond)
+					next.ServeHTTP(w, r)
+				})
+			}})
+			gateway := newGateway(t, genuine, forged.StartNode(t, apitest.NodeOptions{}).URL, honest.URL).start()
+			for deadline := time.Now().Add(testTimeout); ; time.Sleep(time.Millisecond) {
+				_, latest := gateway.get("/v1/rounds/latest")
+				_, past := gateway.get("/v1/rounds/200")
+				require.NotContains(t, latest+past, forged.Tip.Header.Hash().String())
+				if strings.Contains(latest, `"fork"`) || strings.Contains(latest, genuine.Tip.Header.Hash().String()) {
+					return
+				}
+				require.True(t, time.Now().Before(deadline), latest)
+			}
+		})
+	}
+}

@@ -1,0 +1,92 @@
+package historysync
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+)
+
+// crossCheckTimeout bounds the delay of the first fresh round after a start or a halt by a hung source.
+const crossCheckTimeout = time.Second
+
+// compareHandovers finds a fork that no comparison of rounds shows, because a jump has passed over it or a restart seems to explain it.
+// It returns the store's *ForkError, or nil.
+func (s *Syncer) compareHandovers(ctx context.Context, source Source) (alarm error) {
+	if own, rival := s.findRivalHandover(ctx, source, nil); rival != nil {
+		return s.recordForkPair(*own, *rival)
+	}
+	return nil
+}
+
+// crossCheck must precede the write of verified headers from origin. If they end a stale chain with a fresh round, retired keys may
+// have signed them, so it asks the other sources for their handovers. The error matches trust.ErrRetired if one contradicts them.
+func (s *Syncer) crossCheck(ctx context.Context, origin Source, headers []chain.CertifiedHeader) error {
+	if !s.root.isStale(s.store.LatestHeader()) || s.root.isStale(&headers[len(headers)-1].Header) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, crossCheckTimeout)
+	defer cancel()
+	requests, ctx := errgroup.WithContext(ctx)
+	for _, source := range s.options.ListSources() {
+		if source.Name() == origin.Name() {
+			continue
+		}
+		requests.Go(func() error {
+			own, rival := s.findRivalHandover(ctx, source, headers)
+			if rival == nil {
+				return nil
+			}
+			return fmt.Errorf("round %d: %w in round %d, as %s shows", own.Round, trust.ErrRetired, rival.Round, source.Name())
+		})
+	}
+	return requests.Wait()
+}
+
+// findRivalHandover compares the handovers of source with the stored chain, which the verified headers in unstored continue.
+// It returns a verified handover of an unexpired committee, and a header of that committee which no chain holds beside it, or two nils.
+func (s *Syncer) findRivalHandover(
+	ctx context.Context, source Source, unstored []chain.CertifiedHeader,
+) (own, rival *chain.CertifiedHeader) {
+	// A failure leaves a list short, which proves nothing.
+	hash := s.store.FindOldestUnexpiredCommittee()
+	headers, _ := s.store.ListHandovers(hash, math.MaxInt)
+	headers = slices.Concat(headers, []chain.CertifiedHeader{*s.getStoredTip()}, unstored)
+	for {
+		page, _ := source.FetchHandovers(ctx, hash, PageSize)
+		for index := range page {
+			own, rival = findLastHeader(headers, hash), &page[index]
+			switch {
+			case own == nil || rival.CommitteeHash != hash || !rival.IsHandover() || !own.IsHandover() && own.Round < rival.Round:
+				return nil, nil
+			case own.Hash() == rival.Hash():
+				hash = own.NextCommitteeHash
+				continue
+			}
+			committee, err := s.store.Committee(hash)
+			if err != nil || rival.VerifyLink(own.NetworkID, committee, &rival.Certificate) != nil {
+				return nil, nil
+			}
+			return own, rival
+		}
+		if len(page) < PageSize {
+			return nil, nil
+		}
+	}
+}
+
+// findLastHeader returns the last of headers that the given committee has signed, or nil.
+func findLastHeader(headers []chain.CertifiedHeader, committeeHash chain.Hash) *chain.CertifiedHeader {
+	for index := range slices.Backward(headers) {
+		if headers[index].CommitteeHash == committeeHash {
+			return &headers[index]
+		}
+	}
+	return nil
+}
