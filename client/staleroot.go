@@ -39,7 +39,7 @@ func (s source) CrossCheck(ctx context.Context, advance *trust.Advance) error {
 		requests.Go(func() error {
 			other := s.replaceEndpoint(e)
 			err := other.runCrossCheck(requestCtx, rootAge/crossCheckAgeDivisor, func(ctx context.Context) error {
-				if e == s.Client && !s.isExternal {
+				if e == s.Client && !s.isExternal && advance.To != advance.From {
 					return nil // Its answer confirms the advance.
 				}
 				return s.verifier.CompareAdvance(ctx, other, advance)

@@ -82,7 +82,10 @@ export class OracleClient {
 
   /** Returns the newest verified header and the verified handovers as JSON, for `ClientOptions.checkpoint`. */
   exportCheckpoint(): string {
-    return JSON.stringify(this.#verifier.trust.getCheckpoint());
+    return JSON.stringify({
+      ...this.#verifier.trust.getCheckpoint(),
+      unconfirmed_from: this.#verifier.retirement.unconfirmedRound,
+    });
   }
 
   /** Returns the committee of the checkpoint as JSON, for `ClientOptions.committee`, or undefined if no read has loaded it. */

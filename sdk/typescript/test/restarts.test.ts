@@ -241,3 +241,20 @@ for (const [name, read] of Object.entries(pastReads))
     await assert.rejects(read(client, handover), { code: "unverifiable", message: /invalid signature/ });
     await assert.rejects(client.getRounds(1, 3), { code: "unverifiable", message: /invalid signature/ });
   });
+
+for (const [name, read] of Object.entries(latestReads))
+  test(`the orphans of an endpoint cause no truncation in a ${name}`, { timeout }, async (context) => {
+    const urls = [await startMockNode(context, lostChain), await startMockNode(context, restartedChain)];
+    const client = await resumeClient(context, [round1], urls, setClock(14));
+    assert.equal((await read(client))?.round, 14);
+    assert.equal(client.getTruncation(), undefined);
+  });
+
+test("an average calls the gap before an uncertified base unknown", async (context) => {
+  const lateBase = signRound(round1, 4, firstCommittee);
+  const rounds = [round1, signRestart(lateBase, 8, firstCommittee), signRound(lateBase, 9, firstCommittee, restart)];
+  const { client } = createClient([await startMockNode(context, rounds)], setClock(9));
+  const error = await client.getAverage("OLD-USD", getTimeMs(1), getTimeMs(9)).catch((cause: unknown) => cause);
+  assert.ok(error instanceof GapError);
+  assert.deepEqual(error.average.gaps, [{ fromMs: getTimeMs(2), toMs: getTimeMs(9), reason: "unknown" }]);
+});

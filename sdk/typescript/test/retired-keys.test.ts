@@ -147,3 +147,40 @@ test("a view follows a forgery only until an honest endpoint is back", { timeout
     for (;;) await setTimeout(10, await view.waitForRound(), { signal: context.signal });
   }, ForkError);
 });
+
+for (const [name, forged] of Object.entries({ present: forgedPresent, successor: forgedSuccession }))
+  test(`a later process repeats the cross-check that has missed a forged ${name}`, async (context) => {
+    const [rounds, honest] = [[...forged], refuseRequests(/./)];
+    const urls = [await startMockNode(context, rounds), await startMockNode(context, authentic, honest)];
+    let checkpoint = await createCheckpoint(context, [round1]);
+    for (const round of [3001, 3002, 3003]) {
+      const { client } = createClient(urls, { checkpoint, ...setClock(round) });
+      if (round === 3003) {
+        delete honest.intercept;
+        await assert.rejects(client.getLatestRound());
+        return assert.rejects(client.getRound(600), ForkError);
+      }
+      assert.equal((await client.getLatestRound()).round, round);
+      checkpoint = client.exportCheckpoint();
+      rounds.push(signRound(getItem(rounds, -1), round + 1, name === "present" ? firstCommittee : inventedCommittee));
+    }
+  });
+
+test("a checkpoint is unconfirmed only until every endpoint has answered", async (context) => {
+  const [rounds, second] = [authentic.slice(0, -1), refuseRequests(/./)];
+  const urls = [await startMockNode(context, rounds), await startMockNode(context, rounds, second)];
+  const first = await resumeClient(context, [round1], urls, setClock(3000));
+  await first.getLatestRound();
+  assert.equal((JSON.parse(first.exportCheckpoint()) as Checkpoint).unconfirmed_from, 1);
+  delete second.intercept;
+  rounds.push(latest);
+  const { client } = createClient(urls, { checkpoint: first.exportCheckpoint(), ...setClock(3001) });
+  await client.getLatestRound();
+  assert.equal(client.exportCheckpoint(), await createCheckpoint(context, authentic));
+});
+
+test("a handover with the certificate of a restart does not evade the cross-check", async (context) => {
+  const forged = forgedSuccession.with(1, chain.signRestart(forgedHandover, 700, firstCommittee));
+  const urls = [await startMockNode(context, forged), await startMockNode(context, authentic)];
+  await assert.rejects((await resumeClient(context, [round1], urls, setClock(3001))).getLatestRound(), ForkError);
+});

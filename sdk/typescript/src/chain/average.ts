@@ -58,7 +58,7 @@ export function computeAverage(genesis: Schedule, pair: string, fromMs: number, 
   };
 
   let weightedSum = new ExactDecimal(0);
-  for (const [index, { header: next }] of inputs.entries()) {
+  for (const [index, { header: next, gapReason: nextReason }] of inputs.entries()) {
     const input = inputs[index - 1];
     if (input?.price === undefined) {
       addGap(input?.header.timestamp_ms ?? 0, next.timestamp_ms, input?.gapReason ?? "before_first_round");
@@ -68,7 +68,8 @@ export function computeAverage(genesis: Schedule, pair: string, fromMs: number, 
     const hasMissingRounds = next.round > round + 1;
     const staleTimeMs = genesis.getQuoteTimeMs(input.header) + genesis.maxAgeMs;
     const expiryMs = Math.max(startMs, Math.min(staleTimeMs, hasMissingRounds ? startMs + genesis.periodMs : Infinity));
-    addGap(expiryMs, next.timestamp_ms, next.incarnation > round + 1 ? "unknown" : hasMissingRounds ? "skipped" : "stale");
+    const isUnknown = next.incarnation > round + 1 || (hasMissingRounds && nextReason === "unknown");
+    addGap(expiryMs, next.timestamp_ms, isUnknown ? "unknown" : hasMissingRounds ? "skipped" : "stale");
 
     const durationMs = Math.min(expiryMs, next.timestamp_ms, toMs) - Math.max(startMs, fromMs);
     if (durationMs <= 0) continue;

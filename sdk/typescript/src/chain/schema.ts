@@ -174,6 +174,7 @@ export const checkpointSchema = v.strictObject({
     v.strictObject({ first_round: defineInteger(1), committee_hash: hashSchema, follows_base: v.optional(v.boolean()) }),
   ),
   early_round: earlyRoundSchema,
+  unconfirmed_from: v.optional(defineInteger(1)),
   truncation: v.optional(
     v.strictObject({ base_round: defineInteger(), restart: defineInteger(1), lost_round: defineInteger(1) }),
   ),

@@ -1,10 +1,10 @@
 import { isHandover } from "../chain/header.js";
 import { type CertifiedHeader, MAX_HANDOVER_PAGE_LENGTH, type Term, type TrustedHeader } from "../chain/schema.js";
 import { type Endpoint, hasApiCode, ignoreEndpointError, type Source } from "../transport/endpoint.js";
-import { fetchHandovers } from "../transport/routes.js";
+import { fetchFirstHeader, fetchHandovers } from "../transport/routes.js";
 import type { TrustState } from "../trust/state.js";
 import { BackgroundTasks } from "../util/background-tasks.js";
-import { raceSignal, type Signal } from "../util/cancellation.js";
+import { raceSignal, runWithTimeout, type Signal } from "../util/cancellation.js";
 import { PrunedError, UnavailableError } from "../util/errors.js";
 import type { CertificateVerifier } from "./certificates.js";
 import type { EndpointSet } from "./hedging.js";
@@ -49,24 +49,42 @@ export class RetirementCheck {
   ) {
     this.#repetitions = new BackgroundTasks(endpointSet.requestTimeoutMs);
     this.#requests = new BackgroundTasks(endpointSet.requestTimeoutMs);
+    for (const endpoint of endpointSet.endpoints)
+      if (trust.unconfirmedTermIndex !== undefined) this.#unansweredIndexes.set(endpoint, trust.unconfirmedTermIndex);
   }
 
-  /** Takes a `candidate` that continues the verified terms. Throws if another endpoint proves that its committee has retired. */
-  async checkCandidate(candidate: Succession, source: Source): Promise<void> {
+  /** The first round from which on an endpoint has not confirmed the handovers, if any. */
+  get unconfirmedRound(): number | undefined {
+    return this.trust.terms[Math.min(...this.#unansweredIndexes.values())]?.first_round;
+  }
+
+  /** Takes a `candidate` that continues the verified terms. Throws if another endpoint proves that it is retired or dropped. */
+  async checkCandidate(candidate: Succession, source: Source, pairs: string[]): Promise<void> {
     const { header, terms } = candidate;
     const { endpoints, hedgeDelayMs, requestTimeoutMs } = this.endpointSet;
     const maxWaitMs = Math.max(hedgeDelayMs, Math.min(WAIT_SHARE_OF_AGE * this.trust.ageMs, requestTimeoutMs / 2));
     const checks = endpoints.map(async (endpoint, endpointIndex) => {
-      if (endpoint === source.endpoint) return;
+      if (endpoint === source.endpoint && header !== this.trust.newestHeader) return this.#unansweredIndexes.delete(endpoint);
       const firstIndex = this.#unansweredIndexes.get(endpoint) ?? this.trust.terms.length - 1;
       const fetchAnswer = (signal: AbortSignal) => fetchTermHandovers({ endpoint, signal }, terms.slice(firstIndex));
       const key = [endpointIndex, firstIndex, terms.at(-1)?.committee_hash].join();
       const handovers = await this.#requests.joinTask(key, maxWaitMs, fetchAnswer);
-      if (handovers === undefined) this.#unansweredIndexes.set(endpoint, firstIndex);
-      else if (await this.#findRetirement(handovers, candidate, source).catch(ignoreEndpointError))
+      if (handovers === undefined) return this.#unansweredIndexes.set(endpoint, firstIndex);
+      if (await this.#findRetirement(handovers, candidate, source).catch(ignoreEndpointError))
         throw new UnavailableError(`another endpoint proves that the committee of round ${header.round} has retired`);
+      // A checkpoint at an orphan would report the truncation of rounds that no caller has received.
+      const isOrphan = (signal: AbortSignal) => this.#isOrphan(header, { endpoint, signal }, pairs);
+      if (!this.trust.isFresh(header) && (await runWithTimeout(source.signal, maxWaitMs, isOrphan).catch(ignoreEndpointError)))
+        throw new UnavailableError(`another endpoint proves that a restart has dropped round ${header.round}`);
+      return this.#unansweredIndexes.delete(endpoint);
     });
     await raceSignal(Promise.all(checks), source.signal);
+  }
+
+  async #isOrphan({ round, next_committee_hash }: TrustedHeader, source: Source, pairs: string[]): Promise<boolean> {
+    const first = await fetchFirstHeader(source, { from: round, pairs, proof: "true" });
+    if (first.incarnation <= round || first.committee_hash !== next_committee_hash) return false;
+    return this.certificates.verifyLink(first, source).then(() => true);
   }
 
   /**

@@ -207,7 +207,8 @@ export class Verifier {
   /** While the network publishes format 1, a past header rests on its certificate, so its committee must still be in office. */
   async #verifyWithoutHistoryRoot(header: CertifiedHeader, source: Source): Promise<void> {
     const { trust, genesis } = this;
-    if (trust.isStale) await this.retirement.checkCandidate({ header: trust.newestHeader, terms: trust.terms }, source);
+    if (trust.isStale)
+      await this.retirement.checkCandidate({ header: trust.newestHeader, terms: trust.terms }, source, this.probePairs);
     const termIndex = trust.findTermIndex(header.round);
     const [term, nextTerm] = trust.terms.slice(termIndex);
     if (termIndex < 0 || term?.committee_hash !== header.committee_hash) throw createTermError(header);
@@ -237,8 +238,9 @@ export class Verifier {
     }));
     const terms = newTerms.length > 0 ? [...trustedTerms, ...newTerms] : trustedTerms;
     const isHandoverDue = trusted.pending_committee_hash !== ZERO_HASH && header.round + 1 >= trusted.activation_round;
-    if (trust.isStale || (isHandoverDue && first.next_committee_hash !== trusted.pending_committee_hash))
-      await this.retirement.checkCandidate({ header, terms }, source);
+    const isUnconfirmed = trust.isStale || trust.unconfirmedTermIndex !== undefined;
+    if (isUnconfirmed || (isHandoverDue && first.next_committee_hash !== trusted.pending_committee_hash))
+      await this.retirement.checkCandidate({ header, terms }, source, this.probePairs);
 
     for (const handover of handovers) {
       const reason = await this.#findExclusion(handover, next, source);

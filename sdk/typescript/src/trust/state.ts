@@ -45,20 +45,23 @@ function validateCheckpoint({ header, terms }: Checkpoint, genesis: Genesis): vo
 
 /**
  * What the client has verified: the newest header, and the term of each committee up to it.
- * Invariant: the last term's committee is `next_committee_hash` of the newest header.
+ * Invariant: the last term's committee is `next_committee_hash` of the newest header. Only its methods assign its fields.
  */
 export class TrustState {
   /** The loaded documents, by hash. */
   readonly committees = new Map<string, Committee>();
-  #anchor: Anchor;
-  #terms: readonly Term[];
+  /** Until the first advance, the index of the first term that an endpoint had not confirmed to the checkpoint's writer. */
+  unconfirmedTermIndex: number | undefined;
+  anchor: Anchor;
+  terms: readonly Term[];
   /** The newest round that was verified while it lay in the future. That time bounds the true sample time of all rounds up to it. */
   #earlyRound: Checkpoint["early_round"];
   /** No round is verified before its sample time, so the network's time is at least this far ahead of the monotonic clock. */
   #minClockOffsetMs = -Infinity;
   #fork: ForkError | undefined;
-  #lastTruncation: TruncatedError | undefined;
-  #unacknowledgedTruncation: TruncatedError | undefined;
+  /** The last truncation that this process has verified. Whatever was verified before it changed may be outside the chain. */
+  lastTruncation: TruncatedError | undefined;
+  unacknowledgedTruncation: TruncatedError | undefined;
 
   constructor(
     readonly genesis: Genesis,
@@ -67,38 +70,25 @@ export class TrustState {
   ) {
     if (checkpoint !== undefined) validateCheckpoint(checkpoint, genesis);
     const { header = genesis.header, certificate, truncation } = checkpoint ?? {};
-    this.#anchor = new Anchor({ ...header, hash: hashHeader(header), certificate });
-    this.#terms = checkpoint?.terms ?? [{ first_round: 1, committee_hash: genesis.committee.hash }];
+    this.anchor = new Anchor({ ...header, hash: hashHeader(header), certificate });
+    this.terms = checkpoint?.terms ?? [{ first_round: 1, committee_hash: genesis.committee.hash }];
     this.committees.set(genesis.committee.hash, genesis.committee);
-    this.#unacknowledgedTruncation =
+    this.unacknowledgedTruncation =
       truncation && new TruncatedError(truncation.base_round, truncation.restart, truncation.lost_round);
     this.#earlyRound = checkpoint?.early_round ?? checkpoint?.pending?.early_round;
     this.#recordArrival(header.round);
-  }
-
-  get anchor(): Anchor {
-    return this.#anchor;
+    // Keys that have retired before the oldest usable root of trust must raise no alarm.
+    const oldestRound = (options.now() - options.maxCheckpointAgeMs - genesis.getSampleTimeMs(0)) / genesis.periodMs;
+    if (checkpoint?.unconfirmed_from)
+      this.unconfirmedTermIndex = this.findTermIndex(Math.max(checkpoint.unconfirmed_from, oldestRound));
   }
 
   get newestHeader(): TrustedHeader {
-    return this.#anchor.header;
+    return this.anchor.header;
   }
 
   get newestRound(): number {
     return this.newestHeader.round;
-  }
-
-  get terms(): readonly Term[] {
-    return this.#terms;
-  }
-
-  /** The last truncation that this process has verified. Whatever was verified before it changed may be outside the chain. */
-  get lastTruncation(): TruncatedError | undefined {
-    return this.#lastTruncation;
-  }
-
-  get unacknowledgedTruncation(): TruncatedError | undefined {
-    return this.#unacknowledgedTruncation;
   }
 
   /** The age of the newest header, or of the genesis file before the first. */
@@ -122,13 +112,13 @@ export class TrustState {
 
   getCheckpoint(): Checkpoint {
     const { genesis, options, newestHeader } = this;
-    const truncation = this.#unacknowledgedTruncation;
+    const truncation = this.unacknowledgedTruncation;
     const mayLookFresh = this.#earlyRound && options.now() - genesis.getSampleTimeMs(this.#earlyRound.round) <= genesis.maxAgeMs;
     return {
       format_version: 2,
       header: v.parse(headerSchema, newestHeader),
       certificate: newestHeader.certificate,
-      terms: [...this.#terms],
+      terms: [...this.terms],
       early_round: mayLookFresh ? this.#earlyRound : undefined,
       truncation: truncation && {
         base_round: truncation.baseRound,
@@ -163,31 +153,31 @@ export class TrustState {
 
   /** Throws the truncation that has followed `truncationAtStart`, the value of `lastTruncation` at the start of a read. */
   checkNoTruncationSince(truncationAtStart: TruncatedError | undefined): void {
-    if (this.#lastTruncation !== undefined && this.#lastTruncation !== truncationAtStart) throw this.#lastTruncation;
+    if (this.lastTruncation !== undefined && this.lastTruncation !== truncationAtStart) throw this.lastTruncation;
   }
 
   checkAcknowledged(): void {
-    if (this.#unacknowledgedTruncation !== undefined) throw this.#unacknowledgedTruncation;
+    if (this.unacknowledgedTruncation !== undefined) throw this.unacknowledgedTruncation;
   }
 
   acknowledgeTruncation(restart: number): void {
-    const expectedRound = this.#unacknowledgedTruncation?.restart ?? restart;
+    const expectedRound = this.unacknowledgedTruncation?.restart ?? restart;
     if (restart !== expectedRound) throw new RangeError(`restart is ${restart}, expected ${expectedRound}`);
-    this.#unacknowledgedTruncation = undefined;
+    this.unacknowledgedTruncation = undefined;
   }
 
   findTermIndex(round: number): number {
-    return this.#terms.findLastIndex((term) => term.first_round <= round);
+    return this.terms.findLastIndex((term) => term.first_round <= round);
   }
 
   /** Reports whether `header` is a handover that only the certificate of a restart has proven. No history leaf marks such a base. */
   isHandoverBase({ round }: Header): boolean {
-    return this.#terms.some((term) => term.follows_base === true && term.first_round === round + 1);
+    return this.terms.some((term) => term.follows_base === true && term.first_round === round + 1);
   }
 
   /** Reports whether a loaded committee shows that `pair` was listed in `round` or earlier. */
   wasListed(pair: string, round: number): boolean {
-    return this.#terms.some((term) => {
+    return this.terms.some((term) => {
       const committee = term.first_round <= round ? this.committees.get(term.committee_hash) : undefined;
       return committee?.findPairId(pair) !== undefined;
     });
@@ -199,20 +189,16 @@ export class TrustState {
    */
   advanceTo(next: Anchor, terms: readonly Term[], truncation?: TruncatedError): void {
     this.checkUsable();
-    this.#anchor = truncation === undefined ? this.#anchor.extendTo(next) : next;
-    this.#terms = terms;
+    this.anchor = truncation === undefined ? this.anchor.extendTo(next) : next;
+    [this.terms, this.unconfirmedTermIndex] = [terms, undefined];
     const { round } = next.header;
     this.#recordArrival(round);
     this.#minClockOffsetMs = Math.max(this.#minClockOffsetMs, this.genesis.getSampleTimeMs(round) - performance.now());
     if (truncation === undefined) return;
 
-    const baseRound = Math.min(truncation.baseRound, this.#unacknowledgedTruncation?.baseRound ?? Infinity);
-    this.#lastTruncation = this.#unacknowledgedTruncation = new TruncatedError(
-      baseRound,
-      truncation.restart,
-      truncation.lostRound,
-    );
-    this.options.onTruncation?.(this.#lastTruncation);
+    const baseRound = Math.min(truncation.baseRound, this.unacknowledgedTruncation?.baseRound ?? Infinity);
+    this.lastTruncation = this.unacknowledgedTruncation = new TruncatedError(baseRound, truncation.restart, truncation.lostRound);
+    this.options.onTruncation?.(this.lastTruncation);
   }
 
   /** Takes two valid certificates that contradict each other, and stops the client. */
