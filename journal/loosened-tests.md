@@ -73,7 +73,7 @@ The safety model excuses abstentions that 4f00945 counted. These tests now also 
 |---|---|---|
 | `market-vendor-faults` | 4fed70f exempted a round | Restored in 5be5173, and it passes with the fix of [SO61](bug-SO61-bias-unprices-a-round.md) |
 | `market-stream-faults` | 4fed70f exempted a round | Replaced in 5be5173: 0.1% of the results by the lab's model, and 1% of all |
-| `market-streams`, `market-stream-faults`, `market-manual`, `bench-streams`, `production-streams`, the check's schedules | 4cc742f raises the validators' `max_spread_bps` for thin pairs | **Milder** than the default settings. Markets and faults are unchanged. [The share without it](../docs/performance.md#share-of-priced-pairs) is measured apart |
+| `market-streams`, `market-stream-faults`, `market-manual`, `bench-streams`, `production-streams`, the check's schedules | 4cc742f raises the validators' `max_spread_bps` for thin pairs | **Milder** than the default settings. Markets and faults are unchanged. [The share without it](fix-costs.md#share-of-priced-pairs) is measured apart |
 
 ## Bounds that fail
 
