@@ -130,15 +130,13 @@ func (v *verifier) checkTimestamps(promise *Promise) {
 	}
 }
 
-// checkNoGuess requires no_price without a quorum of reports, and without two live vendors.
+// checkNoGuess requires that a result has no estimate without a quorum of reports, and without two live vendors.
 func (v *verifier) checkNoGuess(promise *Promise) {
 	for _, round := range v.chain {
 		hasNoSources := v.hasNoSources(round)
 		for pairIndex, result := range round.Prices {
-			lacksQuorum := round.transcript != nil && !round.committee.IsQuorum(sumReportedWeight(round, pairIndex))
-			if hasNoSources || lacksQuorum {
-				// One live vendor may still give an estimate, which is never firm.
-				promise.expect(result.Price == 0 && (!lacksQuorum || result.Estimate == 0),
+			if hasNoSources || round.transcript != nil && !round.committee.IsQuorum(sumReportedWeight(round, pairIndex)) {
+				promise.expect(result.Price == 0 && result.Estimate == 0,
 					"round %d prices %s without a quorum of live reports", round.Round, result.Pair)
 			}
 		}

@@ -199,8 +199,9 @@ func TestBidAndAskGiveTheMidpointWithinTheSpreadLimit(t *testing.T) {
 		bid, ask, expected float64
 	}{
 		"narrow":           {"", 620.9, 622.9, 621.9},
-		"wide":             {"", 620.9, 692.9, 0},
-		"wide, permitted":  {"max_spread_bps = 1200", 620.9, 692.9, 0},
+		"wide":             {"", 620.9, 692.9, 656.9},
+		"wide, permitted":  {"max_spread_bps = 1200", 620.9, 692.9, 656.9},
+		"wide, excluded":   {"max_spread_bps = 1000", 620.9, 692.9, 0},
 		"slightly crossed": {"", 621, 620.8, 620.9},
 		"far crossed":      {"", 692.9, 620.9, 0},
 		"empty side":       {"", 620.9, 0, 0},
@@ -211,7 +212,12 @@ func TestBidAndAskGiveTheMidpointWithinTheSpreadLimit(t *testing.T) {
 				f := StartMockFeed(t, time.Second, config, MockVendors{"a": serveQuotes(func() map[string]any {
 					return map[string]any{"X-USD": map[string]any{"b": test.bid, "a": test.ask, "size": time.Now().UnixMilli()}}
 				})})
-				requireRounds(t, f, "X-USD", test.expected, test.expected)
+				for range 2 {
+					report := SampleNextReport(f, "X-USD")
+					requirePrice(t, test.expected, report.Prices[0])
+					isFirm := test.expected != 0 && test.ask/test.bid < 1.01
+					require.Equal(t, isFirm, ListFirmPrices(report)[0] != chain.NoPrice)
+				}
 			})
 		})
 	}

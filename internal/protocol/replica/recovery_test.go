@@ -343,3 +343,17 @@ func TestLoggedRestartAppliesOnceItsBaseIsFetchedAgain(t *testing.T) {
 	n.startNodes(0, 1, 2, 3)
 	n.requireHeight(4, period+time.Second)
 }
+
+func TestWaitReasonNamesTheRoundsThatALaggingMemberLacks(t *testing.T) {
+	n := newDiskNetwork(t)
+	n.stopNodes(0)
+	require.True(t, n.runUntil(4*period, func() bool { return n.nodes[1].LatestHeight() == 8 }))
+	n.isDropped = func(_, _ int, message *wire.Message) bool { return message.GetSyncResponse() != nil }
+	n.startNodes(0)
+	n.runFor(5 * time.Second)
+	require.Contains(t, n.getWaitReason(0), "oracle restore")
+
+	n.isDropped = nil
+	n.runFor(2 * period)
+	require.Empty(t, n.getWaitReason(0))
+}
