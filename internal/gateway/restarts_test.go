@@ -156,3 +156,24 @@ func TestGatewayThatIsFarBehindServesTheNewestRoundBeforeItsBackfill(t *testing.
 	gateway.requireHistory(1)
 	gateway.waitForResponse("/v1/rounds/19", http.StatusGone, `"skipped"`)
 }
+
+// The restart also drops the stored round at the height of its first one, which alone would prove no fork.
+func TestRestartThatDropsAHandoverRaisesTheAlarmAtAGateway(t *testing.T) {
+	t.Parallel()
+	for _, laterCount := range []int{0, 3} {
+		t.Run(fmt.Sprint("laterCount=", laterCount), func(t *testing.T) {
+			t.Parallel()
+			network := newNetwork(12)
+			network.HandOver(1, chaintest.NewPairs(3))
+			network.AddRounds(laterCount)
+			upstreamURL, replace := startReplaceableUpstream(t, network.StartNode(t, apitest.NodeOptions{}))
+			gateway := newGateway(t, network, upstreamURL).start()
+			gateway.waitForTip()
+
+			restarted := copyPrefix(network).AddRestart(60, true)
+			network.AdvanceClock(restarted.Now().Sub(network.Now()))
+			replace(restarted.StartNode(t, apitest.NodeOptions{}))
+			gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
+		})
+	}
+}

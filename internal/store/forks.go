@@ -98,7 +98,8 @@ func (s *Store) findRival(sameRound, other *chain.Round) *chain.Round {
 		return &chain.Round{Header: handovers[0].Header, Certificate: handovers[0].Certificate}
 	}
 	// A branch that skipped the round of a handover keeps the old committee at that height.
-	if sameHeight, err := s.RoundAtHeight(header.Height); err == nil && sameHeight.Header.CommitteeHash == header.CommitteeHash {
+	sameHeight, err := s.RoundAtHeight(header.Height)
+	if err == nil && sameHeight.Header.CommitteeHash == header.CommitteeHash && !isDroppedBy(sameHeight, other) {
 		return sameHeight
 	}
 	return sameRound
