@@ -268,8 +268,10 @@ func TestForgedProofsRejectOnlyTheirEndpoint(t *testing.T) {
 	runEach(t, forgeries, func(t *testing.T, serveProofs memoryHost) {
 		dishonest := honest.omitAttachedProofs().overrideProofs(serveProofs)
 		_, err := newMemoryClient(t, network, newOptionsWithCheckpoint(t, newNetwork(5)), dishonest).GetLatestRound(t.Context())
-		require.Error(t, err)
-		require.NotErrorIs(t, err, client.ErrFork)
+		// A malformed proof counts as a missing one.
+		if requireRefusal(t, err, "latest"); !strings.HasSuffix(t.Name(), "malformed") {
+			require.ErrorIs(t, err, client.ErrUnverifiable)
+		}
 		requireLatestRound(t, newMemoryClient(t, network, newOptionsWithCheckpoint(t, newNetwork(5)), dishonest, honest), 8)
 	})
 }

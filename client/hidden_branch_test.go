@@ -36,11 +36,11 @@ func TestOtherBranchServesNoPriceWithoutItsProof(t *testing.T) {
 			oracle := newMemoryClient(t, branch, options, host.overrideProofs(serveProofs))
 			for name, read := range latestReads {
 				_, err := read(t, oracle)
-				require.Error(t, err, name)
+				requireRefusal(t, err, name)
 			}
 			for name, read := range pastReads {
 				_, err := read(t.Context(), oracle, branch.Rounds[branch.Tip.Header.Round])
-				require.Error(t, err, name)
+				requireRefusal(t, err, name)
 				require.NotErrorIs(t, err, client.ErrNotPublished, name)
 			}
 			require.NoError(t, oracle.CompleteForkChecks(t.Context()))
@@ -144,11 +144,12 @@ func TestOtherBranchServesNoRoundAfterTheCheckpoint(t *testing.T) {
 			other.overridePath("/v1/rounds/5", trusted),
 		} {
 			oracle := newMemoryClient(t, newNetwork(5), newOptionsWithCheckpoint(t, newNetwork(5)), balancer)
-			if price, err := read(t.Context(), oracle, branch.Rounds[8]); err == nil {
-				require.Equal(t, network.Rounds[8].Results[0].Price.Value(), price.Value, "balancer %d", index)
-			} else if errors.Is(err, client.ErrFork) {
-				requireFork(t, branch, err)
+			if index == 0 {
+				requireAuthenticPrice(t, network, oracle, read, 8)
+				continue
 			}
+			_, err := read(t.Context(), oracle, branch.Rounds[8])
+			requireFork(t, branch, err)
 		}
 	})
 	requireFork(t, branch, verifyRoundJSON(t, newMemoryClient(t, network, newOptionsWithCheckpoint(t, newNetwork(5)), other),

@@ -186,6 +186,29 @@ func TestLastPriceIsNotDownloadedAgain(t *testing.T) {
 	})
 }
 
+func TestFailedSearchInFormat1KeepsItsProgress(t *testing.T) {
+	t.Parallel()
+	network := newFormat1Network(1)
+	for range 100 {
+		network.AddRound(newConstantPrices(chain.NoPrice))
+	}
+	// The pages start at the rounds 85, 21 and 1.
+	var refusedFrom atomic.Value
+	url := startDishonestNode(t, network, "/v1/rounds", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if r.URL.Query().Get("from") == refusedFrom.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		honest.ServeHTTP(w, r)
+	})
+	oracle := newClient(t, network, client.Options{}, url)
+	refusedFrom.Store("21")
+	_, err := oracle.GetLastPrice(newContext(t), "BTC-USD")
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	refusedFrom.Store("85")
+	requireStaleLastPrice(t, oracle, "BTC-USD", 1)
+}
+
 // Each requested round takes 125 ms of the link, as 32 rounds take 4 s.
 func TestLastPricesOfAllPairsShareASlowLink(t *testing.T) {
 	t.Parallel()

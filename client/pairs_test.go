@@ -42,6 +42,16 @@ func TestHistoryOfADelistedPairIsDelisted(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrDelisted)
 }
 
+func TestSnapshotKnowsADelistingWithoutARequest(t *testing.T) {
+	t.Parallel()
+	network := newNetworkWithDelisting()
+	host := newMemoryHost(network).overridePath("/v1/pairs", hangRequest)
+	snapshot, err := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), host).GetLatestRound(newContext(t))
+	require.NoError(t, err)
+	_, err = snapshot.GetPrice("T4-USD")
+	require.ErrorIs(t, err, client.ErrDelisted)
+}
+
 func TestViewLearnsTheDelistingsBeforeItsCheckpoint(t *testing.T) {
 	t.Parallel()
 	network := newNetworkWithDelisting()

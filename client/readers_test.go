@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -130,6 +131,14 @@ func requireFork(t *testing.T, network *apitest.Network, err error) client.ForkE
 		require.NoError(t, header.Verify(network.Genesis.NetworkID(), network.Committees[header.CommitteeHash], &header.Certificate))
 	}
 	return *fork
+}
+
+// requireRefusal checks that the read with the given name has refused an answer without an alarm. A stream retries until its deadline.
+func requireRefusal(t *testing.T, err error, readName string) {
+	t.Helper()
+	require.NotErrorIs(t, err, client.ErrFork, readName)
+	isRetrying := errors.Is(err, context.DeadlineExceeded) && (strings.HasSuffix(readName, "subscription") || readName == "view")
+	require.True(t, isRetrying || errors.Is(err, client.ErrUnverifiable) || errors.Is(err, client.ErrUnavailable), "%s: %v", readName, err)
 }
 
 // requireRoundsFrom receives the network's rounds from round from to its newest.

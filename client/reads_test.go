@@ -18,6 +18,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 func TestReadsReturnTheCertifiedValues(t *testing.T) {
@@ -168,6 +169,25 @@ func TestNewerFormatHasItsOwnError(t *testing.T) {
 		_, err := read(t.Context(), newMemoryClient(t, network, client.Options{}, host), newer)
 		require.ErrorIs(t, err, client.ErrUnsupportedFormat)
 	})
+}
+
+// A program for the previous release refuses a price that under 90% of the weight has reported.
+func TestKnownZeroTotalWeightPassesAThreshold(t *testing.T) {
+	t.Parallel()
+	network, absent := newNetwork(0), chain.NewBitmap(4)
+	absent.Set(3)
+	network.HandOver(4, chaintest.NewPairs(3))
+	round := network.AddRound(chaintest.Options{Absent: absent}).Header.Round
+	network.HandOver(8, chaintest.NewPairs(3))
+	network.AddRounds(1)
+	oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), newMemoryHost(network))
+	price, err := oracle.GetPriceAt(newContext(t), "BTC-USD", round)
+	require.NoError(t, err)
+	var violation error
+	if 10*price.CountedWeight >= 9*price.TotalWeight {
+		violation = fmt.Errorf("the counted weight is %d of %d, expected 3 of 4", price.CountedWeight, price.TotalWeight)
+	}
+	knownbug.ExpectFailure(t, "CL311", violation)
 }
 
 func TestTotalWeightOfAPastPriceNeedsItsCommittee(t *testing.T) {

@@ -319,7 +319,7 @@ func TestSharedCheckpointFileKeepsATruncation(t *testing.T) {
 }
 
 // The client has verified one round 5, and the restart's base is an uncertified rival of it.
-func TestRivalBaseRaisesNoForkAlarm(t *testing.T) {
+func TestKnownRivalBaseRaisesTheForkAlarm(t *testing.T) {
 	t.Parallel()
 	network, before := newRestartedNetwork(false), newNetwork(4)
 	before.AddRound(newConstantPrices(chain.MinPrice))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -98,8 +99,7 @@ func TestRetiredKeysCannotCertifyLaterRounds(t *testing.T) {
 
 		oracle := newClient(t, network, newOptionsWithCheckpoint(t, network), url)
 		_, err = oracle.GetPriceAt(ctx, "BTC-USD", 5)
-		require.Error(t, err)
-		require.NotErrorIs(t, err, client.ErrFork)
+		requireRefusal(t, err, "round")
 		require.Equal(t, network.Rounds[6].Header, oracle.Checkpoint().Header)
 	}
 	// A round outside its committee's term proves no fork by itself.
@@ -253,7 +253,9 @@ func TestProofOfAnotherEndpointAdmitsNoForgedRound(t *testing.T) {
 	proving := memoryHost(refuseAsPruned).overrideProofs(newMemoryHost(network))
 	runEach(t, pastReads, func(t *testing.T, read pastRead) {
 		_, err := read(t.Context(), newMemoryClient(t, network, options, newMemoryHost(newForgedFirstTerm()), proving), network.Rounds[1])
-		require.Error(t, err)
-		require.NotErrorIs(t, err, client.ErrFork)
+		requireRefusal(t, err, t.Name())
+		if !strings.HasSuffix(t.Name(), "subscription") {
+			require.ErrorIs(t, err, client.ErrUnverifiable)
+		}
 	})
 }

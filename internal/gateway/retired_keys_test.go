@@ -1,16 +1,20 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // retiredKeyForgeries continue a branch from round 1 with the keys of the genesis committee.
@@ -74,19 +78,23 @@ func TestForgedRestartWithinTheTermRaisesTheAlarm(t *testing.T) {
 	gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
 }
 
+// startDistantUpstream answers each request after 200 ms.
+func startDistantUpstream(t *testing.T, network *apitest.Network) string {
+	return network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(200 * time.Millisecond)
+			next.ServeHTTP(w, r)
+		})
+	}}).URL
+}
+
 func TestRetiredKeysCannotForgeAPriceBesideAnHonestUpstream(t *testing.T) {
 	t.Parallel()
 	for name, forge := range retiredKeyForgeries {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			genuine, forged := newForgedBranch(forge)
-			honest := genuine.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
-				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-					time.Sleep(200 * time.Millisecond)
-					next.ServeHTTP(w, r)
-				})
-			}})
-			gateway := newGateway(t, genuine, forged.StartNode(t, apitest.NodeOptions{}).URL, honest.URL).start()
+			gateway := newGateway(t, genuine, forged.StartNode(t, apitest.NodeOptions{}).URL, startDistantUpstream(t, genuine)).start()
 			for deadline := time.Now().Add(testTimeout); ; time.Sleep(time.Millisecond) {
 				_, latest := gateway.get("/v1/rounds/latest")
 				_, past := gateway.get("/v1/rounds/200")
@@ -98,4 +106,59 @@ func TestRetiredKeysCannotForgeAPriceBesideAnHonestUpstream(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The forged round is stale, so no cross-check precedes its write. The alarm stops only the latest values.
+func TestKnownRetiredKeysForgeAPastRoundOfACatchUp(t *testing.T) {
+	t.Parallel()
+	genuine, _ := newForgedBranch(func(*apitest.Network) {})
+	forged, isReleased := newBranch(genuine), make(chan struct{})
+	forged.AddRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
+	// The honest upstream answers every request for handovers at once.
+	honest := genuine.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("format=binary", isReleased)})
+	gateway := newGateway(t, genuine, forged.StartNode(t, apitest.NodeOptions{}).URL, honest.URL).start()
+	gateway.waitForResponse("/v1/rounds/2", http.StatusOK, "")
+	close(isReleased)
+	gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
+	var violation error
+	if _, body := gateway.get("/v1/rounds/2"); strings.Contains(body, forged.Tip.Header.Hash().String()) {
+		violation = errors.New("the gateway serves the forged round 2")
+	}
+	knownbug.ExpectFailure(t, "CL312", violation)
+}
+
+// The retired keys make a forged round 2 the uncertified base of a distant restart, so all real rounds look dropped.
+func TestKnownForgedRestartCertificateStallsAGatewayWithoutAnAlarm(t *testing.T) {
+	t.Parallel()
+	genuine, _ := newForgedBranch(func(*apitest.Network) {})
+	forged, isReleased, inspections := newBranch(genuine), make(chan struct{}), make(chan struct{}, 100)
+	base := forged.AddRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
+	base.Certificate = forged.Restart(1000)
+	honest := genuine.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+		return delayRequests("/v1/", isReleased)(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/evidence" {
+				inspections <- struct{}{}
+			}
+			next.ServeHTTP(w, r)
+		}))
+	}})
+	release := sync.OnceFunc(func() { close(isReleased) })
+	lying := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		switch from := r.URL.Query().Get("from"); {
+		case from == "3":
+			release()
+		case r.URL.Path == "/v1/stream":
+			_, _ = w.Write(schema.AppendFrame(schema.AppendFrame(nil, schema.FrameRound, forged.Rounds[1].Encode()),
+				schema.FrameRound, base.Encode()))
+		}
+	})
+	gateway := newGateway(t, genuine, lying, honest.URL).start()
+	for range 3 {
+		<-inspections
+	}
+	var violation error
+	if _, body := gateway.get("/v1/rounds/latest"); !strings.Contains(body, `"fork"`) && !strings.Contains(body, `"round":200`) {
+		violation = errors.New("the gateway has neither the honest round nor an alarm")
+	}
+	knownbug.ExpectFailure(t, "CL313", violation)
 }

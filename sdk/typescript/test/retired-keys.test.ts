@@ -74,10 +74,29 @@ for (const [name, read] of Object.entries(pastReads)) {
     for (const forged of [forgedTerm, forgedPresent, [...forgedTerm, lateHandover]]) {
       const urls = [await startMockNode(context, forged), await startMockNode(context, authentic)];
       assert.equal((await read(await resumeClient(context, [round1], urls, setClock(3001)), round600))?.hash, round600.hash);
-      assert.equal((await read(createClient(urls, setClock(3001)).client, round600))?.hash, round600.hash);
+      const { client } = createClient(urls, setClock(3001));
+      for (const snapshot of await Promise.all([read(client, round600), read(client, round600)]))
+        assert.equal(snapshot?.hash, round600.hash);
     }
   });
 }
+
+test("retired keys cannot answer for the start of the next term", async (context) => {
+  const expected = getItem(authentic, -2);
+  const header = { timestamp_ms: expected.timestamp_ms + 1 };
+  const forged = [forgedRound1, signRound(forgedRound1, 2400, firstCommittee, { next: secondCommittee, header })];
+  const urls = [await startMockNode(context, forged), await startMockNode(context, authentic)];
+  for (const options of [{}, { pairs: ["BTC-USD"] }]) {
+    const client = await resumeClient(context, authentic, urls);
+    assert.equal((await client.getRoundAtTime(expected.timestamp_ms, options)).hash, expected.hash);
+  }
+});
+
+test("a branch of an invented committee raises no alarm", async (context) => {
+  const url = await startMockNode(context, forgedSuccession.with(1, { ...forgedHandover, certificate: round1.certificate }));
+  const client = await resumeClient(context, [round1, round600], [url], setClock(3001));
+  await assert.rejects(client.getLatestRound(), { code: "unverifiable" });
+});
 
 test("a handover that retired keys have moved does not enter the terms", async (context) => {
   const moved = signRound(round1, 600, firstCommittee, { next: secondCommittee });
