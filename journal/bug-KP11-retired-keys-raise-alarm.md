@@ -1,6 +1,6 @@
 # KP11: Leaked keys of a recently retired quorum raise the fork alarm
 
-- **State:** narrowed, and otherwise an assumption. Keys that an SDK's checkpoint shows as retired raise no alarm. Leaked keys can still stop a client with an older checkpoint, or a node, for 14 days.
+- **State:** narrowed, and otherwise open. Keys that an SDK's checkpoint shows as retired raise no alarm. Leaked keys can still stop a client with an older checkpoint, or a node, for 14 days.
 - **Found by:** an earlier review (a model)
 - **Test:** `TestRecentlyRetiredKeysRaiseNoAlarm`, `TestTwoSuccessorsOfOneCommitteeRaiseTheAlarm` (`client`)
 
@@ -24,7 +24,7 @@ Let a gateway follow committee A's handover to B in real time, and later be show
 its honest upstreams, A's leaked keys fed it B on schedule, and X is genuine. It receives the same bytes at the same times. In the second run it serves forged prices beside an honest upstream, so it must stop in both
 (`TestSecondHandoverOfARetiredCommitteeStopsLatestValuesOnEitherBranch`, `internal/gateway`).
 
-The indistinguishable run is a forged one, not a healthy one. So this needs the assumption that a quorum of each committee keeps its keys secret for 14 days after its term. Nobody but its author, a model, has checked this section.
+The indistinguishable run is a forged one, not a healthy one. So this needs the assumption that a quorum of each committee keeps its keys secret for 14 days after its term. [A model-made review](review-history-proofs.md#assumptions) confirmed the argument, and for that reason keeps the bug open.
 
 ## SDKs, with history proofs
 

@@ -58,7 +58,7 @@ Before a stale checkpoint advances, the client asks all other endpoints for the 
 
 An endpoint that misses the wait was first asked again with a backoff of up to 5 s, one request at a time. A read right after its outage then returned the forged round from the cache (CL131).
 Now the requests overlap at one per second, and a read of history under a stale checkpoint asks too. That costs such a read `HedgeDelay` in a halt beside a hung endpoint.
-This state is in memory only, so a short-lived process can save a forged checkpoint. Saving it would bring back a pending file.
+This state was in memory only, so a short-lived process could save a forged checkpoint. [A review](review-history-proofs.md) added one field to the checkpoint for it.
 
 ## What the tests found
 

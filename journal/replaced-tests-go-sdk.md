@@ -55,7 +55,7 @@ The names are in `client` unless a package is given.
 
 ## Changed expectations
 
-No time limit was raised. These outcomes differ, and only their author, a model, has checked that the new ones are right.
+No time limit was raised. These outcomes differ. An independent model-made review has checked each row.
 
 | Fault | 9cdf2d5 | Now | Why |
 |---|---|---|---|
@@ -66,5 +66,24 @@ No time limit was raised. These outcomes differ, and only their author, a model,
 | Another process has saved a newer checkpoint of another branch, and no endpoint of this one can prove it | Alarm in a later process | No alarm | Nothing is pending. The test now gives this process an endpoint of that branch |
 | An endpoint denies or misstates a last price or a delisting | An error, or the next endpoint | The right answer | Results and committees certify both |
 | 1,000 concurrent reads of single rounds | 32 requests at once | 28, and one request to each other endpoint | Four slots belong to lists (CL205); the cross-check |
+
+That review accepts each row, and adds three outcomes that the table lacked. The fifth row and the first of these are missed alarms: no process returns two branches, but two processes can.
+
+| Fault | 9cdf2d5 | Now |
+|---|---|---|
+| A pending check of an earlier release would prove a fork | Alarm | It is ignored, so the upgrade needs `CompleteForkChecks` first |
+| A load balancer forges only the first answer | Alarm | The honest price |
+| `VerifyRoundJSON` gets another branch's round, whose proof no endpoint has | Alarm | `ErrUnverifiable` |
+
+## Independent check
+
+The same review read every test of the first table beside its replacement, and every changed assertion of the tests that kept their names. It restored these:
+
+| Test | It had lost |
+|---|---|
+| `TestOtherBranchServesNoRoundAfterTheCheckpoint` | The alarm. Any error passed |
+| `TestOtherBranchServesNoPriceWithoutItsProof`, `TestProofOfAnotherEndpointAdmitsNoForgedRound`, `TestForgedProofsRejectOnlyTheirEndpoint`, `TestRetiredKeysCannotCertifyLaterRounds` | The class of the error. The first and last now accept only `ErrUnverifiable` or `ErrUnavailable`, or a stream that is still retrying |
+| `TestFailedSearchInFormat1KeepsItsProgress` (new) | The failed page of `TestProofOfALastPriceIsNotDownloadedAgain` |
+| `TestSnapshotKnowsADelistingWithoutARequest` (new) | The snapshot of KE25's test, whose replacement reads through the client |
 
 The commands' fixture has reports 10 bps apart instead of 100, since the wider ones give no firm price in format 2.

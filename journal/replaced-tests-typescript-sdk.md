@@ -23,3 +23,10 @@ These expectations or inputs changed:
 - The dashboard's tests of a moving order sort by bounds, because a phone no longer shows the spread. Its mock network has format 2; the vectors and `live/upgrade` cover format 1.
 - "the bounds of the vectors have their codes" expects code 255 for a bound outside the range of prices, as an encoder must give.
 - The mock node returns all consecutive handovers in one page, as a real one does. One test keeps two pages.
+
+## Independent check
+
+An independent model-made review compared the changed assertions of every test that kept its title, and accepts the changes above. It matched the deleted tests to their replacements by title, and did not read each pair.
+It restored three faults in `retired-keys`: "retired keys cannot answer for the start of the next term", "a branch of an invented committee raises no alarm", and the two concurrent reads of "a stale checkpoint hides no retirement ...".
+
+Two more expectations have changed. That last test now expects the honest round instead of the alarm. A round of long-retired keys is now refused even with `trustExpiredCheckpoint`, which is stricter.
