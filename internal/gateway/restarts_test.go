@@ -177,3 +177,21 @@ func TestRestartThatDropsAHandoverRaisesTheAlarmAtAGateway(t *testing.T) {
 		})
 	}
 }
+
+// The validators start from one snapshot, publish one round, and then start from a later snapshot of the first chain.
+func TestGatewayFollowsARestartOnRoundsThatAnEarlierRestartHadDropped(t *testing.T) {
+	t.Parallel()
+	const firstRestart, secondRestart = 30, 40
+	second := newNetwork(20)
+	first := copyPrefix(second)
+	first.Restart(firstRestart)
+	first.AddRound(chaintest.Options{Round: firstRestart})
+	upstreamURL, replace := startReplaceableUpstream(t, first.StartNode(t, apitest.NodeOptions{}))
+	gateway := newGateway(t, first, upstreamURL).start()
+	gateway.waitForTip()
+
+	switchNetwork(first, second.AddRestart(secondRestart, true), gateway)
+	replace(second.StartNode(t, apitest.NodeOptions{}))
+	gateway.requireHistory(1)
+	gateway.waitForResponse("/v1/orphans", http.StatusOK, first.Tip.Header.Hash().String())
+}

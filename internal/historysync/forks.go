@@ -108,9 +108,11 @@ func (s *Syncer) CompareChains(ctx context.Context, source HTTPSource, status *s
 	}
 	err = s.SearchFork(ctx, source, newest.Header.Height)
 	if err == nil && (newest.Header.FollowsRestart() || !newest.IsCertified()) {
-		return s.compareAfterRestart(ctx, source, &newest.Header)
+		err = s.compareAfterRestart(ctx, source, &newest.Header)
 	}
-	if !errors.Is(err, store.ErrConflict) {
+	// A later restart can build on rounds that the stored chain has dropped, which are no conflict.
+	mayBeSuperseded := err == nil && status.Incarnation > tip.Round
+	if !errors.Is(err, store.ErrConflict) && !mayBeSuperseded {
 		return err
 	}
 	isTruncated, restartErr := s.followRestart(ctx, source)
