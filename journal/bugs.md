@@ -8,7 +8,6 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
 | [CL103](bug-CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | open. At a validator's request limit, each history reader without keep-alive, as behind a default nginx, delays the latest price on a new connection by 1 ms. | expected failure: `TestKnownReadsOnNewConnectionsDelayOtherRequests` (`internal/api/httpserver`) |
-| [CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | partly fixed. Retired keys still forge rounds for a client with an older checkpoint if no endpoint shows their retirement. | `TestStaleCheckpointHidesNoRetirement` (`client`), `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`) |
 | [CL305](go-sdk-layers.md) | The last price of a pair that was delisted in format 1 is expensive | open. It loads every committee of version 1: 53 requests and 2.8 MB for 50 committees of 120 members. | `TestCostOfAReadIsIndependentOfTheLengthOfHistory` (`client`) |
 | [CO100](bug-CO100-waits-add-up.md) | with thin pairs and slow clocks, faulty members delay every round past its deadline | partly fixed. If most pairs need faulty members, which withhold commits and reveals, and the clocks are over 13 s behind, rounds are up to 1 s late, and the next can be skipped. | `TestWithheldRevealsOfMostPairsMissNoDeadlineWithSlowClocks`, `TestWaitsForCommitsAndRevealsDoNotAddUp`, and the expected failure `TestKnownWaitsForCommitsAndRevealsMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
 | [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | open. Proposed as an assumption: a key runs in one process at a time. With two, a starting member that cannot dial the original keeps the first that connects, and reports each process to the other. | `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestMemberThatMeetsTheCopyFirstKeepsOneProcessAndReportsBoth` (`internal/p2p`) |
@@ -26,7 +25,6 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KE8](bug-KE8-freeze-before-sample.md) | vendors that freeze just before a sample outvote a move | open. Proposed as an assumption: a repeated move is fixed. Books that were updated within a second still ignore a threefold jump or a flapping vendor. A healthy market gives the same input: an outlier just before the sample. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestWildOutliersInOnePairLeaveBusyBooksPriced` (`internal/feed`) |
 | [KE9](bug-KE9-outvoted-vendor-ignored.md) | a vendor that is wrong on many pairs cannot show a real move | open. Proposed as an assumption: the case has no firm price, but its bounds miss the market. A healthy market gives the same input: two quiet books beside a vendor that stays wrong. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE11](bug-KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | open. Proposed as an assumption: dispersed venues are fixed, except SO281. A healthy market gives the same input: two right vendors and a wrong one, or no move after the last trade. | `TestBoundsCoverDispersedVenues` (`internal/feed`), `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestKnownLastTradesMissALaterMove` (`internal/feed`) |
-| [KE12](bug-KE12-early-round-looks-fresh.md) | A round that was certified early later looked fresh to the SDKs | open. Proposed as an assumption: a round that was certified early has the bytes of one certified on time. | `TestEarlyRoundIsFreshForANewClientOnlyAtItsDate` (`client`) |
 | [KE19](bug-KE19-halt-of-14-days.md) | after a halt of 14 days, validators exit and gateways stop following | open. Proposed as an assumption: the gateway's expected failure is deleted. | `TestRunningGatewayDoesNotExtendAnExpiredChain` (`internal/gateway`) |
 | [KE20b](bug-KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`) |
 | [KE21](bug-KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | open. The report has bounds around the market, but is not firm. A fast clock still dates orders too early. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
@@ -35,7 +33,6 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KE24](bug-KE24-stream-abstentions.md) | streams and outages cause abstentions | open. A depeg while a rate has one vendor still leaves its converted pairs without a price. | `TestKnownDepegWithOneVendorOfTheRateHasNoPrice` (`internal/feed`) |
 | [KE25](bug-KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot calls a pair that was delisted in format 1 unlisted, until it has loaded the old committees. | `TestDelistingsNeedNoListOfPairs` (`client`), `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`) |
 | [KP1](bug-KP1-lost-votes-on-a-third.md) | lost votes on a third of the weight halt the chain | open. Proposed as an assumption: if the quorum needs members that have lost their logs, it waits for `oracle accept-data-loss`, which can drop a round and cannot give one two values. | `TestLostLogsOfAThirdHaltTheChainUntilOperatorsAccept`, `TestMemberThatReturnsAroundAnAcceptedLossNeitherForksNorHalts` (`internal/faulttest/sim`) |
-| [KP2](bug-KP2-early-round.md) | a round that was certified early later looks fresh | open. Proposed as an assumption: a round that was certified early has the bytes of a timely one. | `TestEarlyRoundEqualsATimelyOneForANodeThatReceivesItLate` (`internal/api`) |
 | [KP4](bug-KP4-unpriced-round-after-outage.md) | the first round after an outage has no price | partly fixed. If honest members of at most a third of the weight committed before the outage ended, and the quorum needs them, that one round has no prices and can take half a period. | `TestFaultyTicksCannotSplitTheCommitsAfterAnOutage`, `TestPulseOfASkippedRoundCannotCauseNoPrice`, `TestTicksOfDisconnectedMembersCompleteNoPulse`, and the expected failure `TestCommitsOfAMinorityDuringAnOutageCostNoPrices` (`internal/faulttest/sim`) |
 | [KP5](bug-KP5-light-member-excluded-at-handover.md) | a timely light member is excluded during a committee change | partly fixed. With thousands of pairs, a flood can still keep a light new member out of its first round if the next committee is much larger than the current one. | `TestLightNewMemberCountsInItsFirstRoundAt8000Pairs`, and the expected failure `TestKnownLightMemberOfALargerCommitteeMissesItsFirstRound` (`internal/faulttest/sim`, with `-long`) |
 | [KP7](bug-KP7-minority-of-pairs-unpriced.md) | faulty members unprice up to half of the pairs while a needed member is slow | partly fixed. Faulty members can still leave up to half of the pairs without a price while a needed member is over 3 s late; at periods below 11 s or with 4,000 pairs, while it is late at all. | `TestMinorityOfPairsWaitsForALateCommit`, `TestMinorityOfPairsWaitsForAMemberWithSlowLinks`, `TestLateEntriesForAThinPairCannotCauseAMissedDeadline`, and the expected failure `TestKnownSlowMemberLeavesAMinorityOfPairsUnpriced` (`internal/faulttest/sim`) |
@@ -77,6 +74,10 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | assumption. If no endpoint shows a retirement in time, forged rounds look like a network without that handover. | `TestStaleCheckpointHidesNoRetirement` (`client`), `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`) |
+| [KE12](bug-KE12-early-round-looks-fresh.md) | A round that was certified early later looked fresh to the SDKs | assumption. A round that was certified early has the bytes of a timely one. | `TestEarlyRoundIsFreshForANewClientOnlyAtItsDate` (`client`) |
+| [KE13](bug-KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | assumption. A wiped gateway waits by the members' clock, as an upstream reports it. All clocks that it sees can be wrong together. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`) |
+| [KP2](bug-KP2-early-round.md) | a round that was certified early later looks fresh | assumption. A round that was certified early has the bytes of a timely one. | `TestEarlyRoundEqualsATimelyOneForANodeThatReceivesItLate` (`internal/api`) |
 
 ## Fixed
 
@@ -222,7 +223,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [KE2](bug-KE2-misdated-move.md) | a fast clock dates a move too early | fixed | `TestMoveThatAClockErrorMisdatesIsOutvotedForAtMostFourMinutes` (`internal/feed`) |
 | [KE4](bug-KE4-wrong-vendor-in-wide-books.md) | one wrong vendor beside wide books moves a report by over 50 bps | fixed | `TestOneWrongVendorMovesNoPriceBy50Bps` (`internal/feed`) |
 | [KE10](bug-KE10-transient-price.md) | two books freeze at a price between two polls | fixed | `TestBooksThatFrozeAtATransientPriceDoNotOutvoteABusyOne` (`internal/feed`) |
-| [KE13](bug-KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | fixed. A wiped gateway waits by the members' clock, as an upstream reports it. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`) |
 | [KE14](bug-KE14-forged-run-stays-served.md) | a stored run of forged rounds stayed served, and could not be repaired | fixed. Every read compares the header with its leaf. | `TestForgedRunBeforeADamagedRoundIsNotServed` (`internal/store`) |
 | [KE15](bug-KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | fixed in format 2. An endpoint without a proof of descent serves no price. | `TestOtherBranchServesNoPriceWithoutItsProof` (`client`) |
 | [KE16](bug-KE16-override-drops-a-round.md) | an override can drop a certified round | fixed. A round that no reachable node holds becomes `unknown`, and its holder keeps it as an orphan and rejoins. | `TestHolderOfDroppedRoundsTruncatesAndRejoins` (`internal/faulttest/sim`) |
