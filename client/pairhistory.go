@@ -27,9 +27,10 @@ type HistoryEntry struct {
 // pairResult is one pair's result in a round of the trusted chain.
 type pairResult struct {
 	header *chain.Header
-	// committee is the round's own. It may be nil if isListed is true.
-	committee *chain.Committee
-	result    chain.Result
+	// committee is the round's own. It may be nil if isListed is true, and termWeight is then its total weight.
+	committee  *chain.Committee
+	termWeight uint64
+	result     chain.Result
 	// isCertified is false for the base of a restart without its own certificate.
 	isListed, isCertified bool
 }
@@ -88,7 +89,7 @@ func (c *Client) getPairPrice(ctx context.Context, pair string, result pairResul
 
 // convertPairResult returns the price of result, or why it has none.
 func (c *Client) convertPairResult(pair string, result pairResult) (*Price, error) {
-	var totalWeight uint64
+	totalWeight := result.termWeight
 	switch {
 	case !result.isCertified:
 		return nil, &UnknownError{Round: result.header.Round}
@@ -182,7 +183,7 @@ func (s source) verifyPairRounds(
 }
 
 // verifyPairResult completes verified, whose header is set, from the prices of an answer.
-// It fetches the round's own committee only if the answer has no path, or the checkpoint's committee cannot locate that.
+// It fetches the round's own committee only if the answer has no path, or the checkpoint lacks that committee's total weight.
 func (s source) verifyPairResult(ctx context.Context, pair string, prices []schema.PairResult, verified *pairResult) (err error) {
 	header, committeeHash := verified.header, verified.header.CommitteeHash
 	if len(prices) != 1 || prices[0].Pair != pair {
@@ -190,13 +191,15 @@ func (s source) verifyPairResult(ctx context.Context, pair string, prices []sche
 	}
 	answer, isFormat1 := &prices[0], header.FormatVersion == chain.Format1
 	result, formErr := answer.ToResult()
-	if formErr == nil && s.verifier.GetLoadedCommittee(committeeHash) == nil {
+	checkpoint := s.verifier.GetCheckpoint()
+	verified.termWeight = checkpoint.FindTerm(header.Round).TotalWeight
+	if formErr == nil && verified.termWeight > 0 && s.verifier.GetLoadedCommittee(committeeHash) == nil {
 		if isFormat1 && answer.PairCount > 0 {
 			verified.result, verified.isListed = result, true
 			return trust.MarkUnverifiable(header.VerifyResultByIndex(pair, answer.PairIndex, answer.PairCount, result, answer.MerklePath))
 		}
 		if !isFormat1 && result != (chain.Result{}) {
-			committeeHash = s.verifier.GetCheckpoint().Header.CommitteeHash
+			committeeHash = checkpoint.Header.CommitteeHash
 		}
 	}
 

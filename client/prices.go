@@ -73,20 +73,6 @@ func (c *Client) GetPriceAt(ctx context.Context, pair string, round uint64) (*Pr
 	return c.getPairPrice(ctx, pair, result)
 }
 
-// GetTotalWeight returns the total weight of the committee that certified price, which the client has returned.
-// If price.TotalWeight is 0, it downloads that committee.
-func (c *Client) GetTotalWeight(ctx context.Context, price *Price) (uint64, error) {
-	checkpoint := c.trust.GetCheckpoint()
-	if price.Round > checkpoint.Header.Round {
-		return 0, fmt.Errorf("price.Round is %d, expected at most the newest verified round %d", price.Round, checkpoint.Header.Round)
-	}
-	committee, err := c.GetCommittee(ctx, checkpoint.FindTerm(price.Round).CommitteeHash)
-	if err != nil {
-		return 0, err
-	}
-	return committee.TotalWeight(), nil
-}
-
 // Rate is a price that is derived from one or two pairs of one round.
 type Rate struct {
 	chain.Rate

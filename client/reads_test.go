@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -18,7 +21,6 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 func TestReadsReturnTheCertifiedValues(t *testing.T) {
@@ -171,37 +173,43 @@ func TestNewerFormatHasItsOwnError(t *testing.T) {
 	})
 }
 
-// A program for the previous release refuses a price that under 90% of the weight has reported.
-func TestKnownZeroTotalWeightPassesAThreshold(t *testing.T) {
+func TestPastPriceHasTheTotalWeightOfItsCommittee(t *testing.T) {
 	t.Parallel()
 	network, absent := newNetwork(0), chain.NewBitmap(4)
 	absent.Set(3)
 	network.HandOver(4, chaintest.NewPairs(3))
 	round := network.AddRound(chaintest.Options{Absent: absent}).Header.Round
-	network.HandOver(8, chaintest.NewPairs(3))
-	network.AddRounds(1)
-	oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), newMemoryHost(network))
-	price, err := oracle.GetPriceAt(newContext(t), "BTC-USD", round)
-	require.NoError(t, err)
-	var violation error
-	if 10*price.CountedWeight >= 9*price.TotalWeight {
-		violation = fmt.Errorf("the counted weight is %d of %d, expected 3 of 4", price.CountedWeight, price.TotalWeight)
+	for _, size := range []int{7, 5} {
+		next := network.NewCommittee(8*size, size, chaintest.NewPairs(3))
+		for network.AddRound(chaintest.Options{Approve: next}); network.Tip.Header.NextCommitteeHash != next.Hash(); {
+			network.AddRounds(1)
+		}
 	}
-	knownbug.ExpectFailure(t, "CL311", violation)
-}
+	network.AddRounds(1)
+	keepsWeights := map[string]bool{"current checkpoint": true, "checkpoint of an earlier release": false}
+	runEach(t, keepsWeights, func(t *testing.T, hasWeights bool) {
+		options := newOptionsWithCheckpoint(t, network)
+		data, err := os.ReadFile(options.CheckpointFile)
+		require.NoError(t, err)
+		require.Contains(t, string(data), `"total_weight"`)
+		if !hasWeights {
+			data = regexp.MustCompile(`,\s*"total_weight":\s*\d+`).ReplaceAll(data, nil)
+			require.NoError(t, os.WriteFile(options.CheckpointFile, data, 0o600))
+		}
+		oracle := newMemoryClient(t, network, options, newMemoryHost(network))
+		price, err := oracle.GetPriceAt(newContext(t), "BTC-USD", round)
+		require.NoError(t, err)
+		require.EqualValues(t, 3, price.CountedWeight)
+		require.EqualValues(t, 4, price.TotalWeight)
 
-func TestTotalWeightOfAPastPriceNeedsItsCommittee(t *testing.T) {
-	t.Parallel()
-	network, ctx := newNetworkWithDelisting(), newContext(t)
-	oracle := newClient(t, network, newOptionsWithCheckpoint(t, network), startNode(t, network).URL)
-	price, err := oracle.GetPriceAt(ctx, "BTC-USD", 6)
-	require.NoError(t, err)
-	require.Zero(t, price.TotalWeight)
-	totalWeight, err := oracle.GetTotalWeight(ctx, price)
-	require.NoError(t, err)
-	require.EqualValues(t, 4, totalWeight)
-	_, err = oracle.GetTotalWeight(ctx, &client.Price{Round: 1000})
-	require.ErrorContains(t, err, "price.Round is 1000")
+		entries, err := oracle.GetPriceHistory(newContext(t), "BTC-USD", 1, 100)
+		require.NoError(t, err)
+		var totalWeights []uint64
+		for _, entry := range entries {
+			totalWeights = append(totalWeights, entry.Price.TotalWeight)
+		}
+		require.Equal(t, []uint64{4, 7, 5}, slices.Compact(totalWeights))
+	})
 }
 
 func TestConcurrentReadersFollowHandovers(t *testing.T) {

@@ -34,9 +34,7 @@ type Price struct {
 	Low           chain.Decimal `json:"low"`
 	High          chain.Decimal `json:"high"`
 	CountedWeight uint64        `json:"counted_weight"`
-	// TotalWeight is that of the round's committee. A past price has a small proof without that document, so the field is 0,
-	// and absent from JSON, unless the client has loaded it: use Client.GetTotalWeight. The prices of a Snapshot always have it.
-	TotalWeight uint64 `json:"total_weight,omitzero"`
+	TotalWeight   uint64        `json:"total_weight"`
 	Bounds
 }
 

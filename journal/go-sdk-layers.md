@@ -44,7 +44,10 @@ A price now computes its two bounds, and a round has larger results and a keccak
 | Download the round's committee | About 56 KB at 120 members (2.8 MB for 50), over three times the limit |
 | A route for the committee's summary, which holds the weight | Small, but a committee of version 1 has no summary. Not built |
 | Remove the field or change its type | The compiler would find each use, but programs must upgrade without a change to their source |
-| **0 unless the committee is loaded, and `GetTotalWeight`** | Chosen, with an upgrade step. JSON and the commands omit the field instead of showing 0 |
+| 0 unless the committee is loaded, and a method that loads it | Built first, and wrong: an existing program's threshold on `CountedWeight` passed silently (CL311) |
+| **Each ended term of the checkpoint keeps the weight** | Chosen. The committee is loaded for its handover anyway. A term that an earlier release has ended lacks the weight, so its first price in each process loads the committee |
+
+TypeScript's prices have no total weight, so it had no such fault. It writes the key too, because the SDKs share checkpoint files.
 
 ## Retired keys
 

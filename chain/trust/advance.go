@@ -34,7 +34,7 @@ func (v *Verifier) prepareAdvance(ctx context.Context, source Source, root *Chec
 	if root.IsRetired(header.CommitteeHash) {
 		return nil, v.reportConflict(ctx, source, root, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *header})
 	}
-	handovers, err := v.followHandovers(ctx, source, root, header)
+	handovers, totalWeights, err := v.followHandovers(ctx, source, root, header)
 	if err != nil {
 		return nil, err
 	}
@@ -42,14 +42,19 @@ func (v *Verifier) prepareAdvance(ctx context.Context, source Source, root *Chec
 		return nil, v.RaiseFork(ctx, source, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *handovers[0]})
 	}
 
+	next := &Checkpoint{FormatVersion: checkpointFormatVersion, Header: header.Header, Certificate: header.Certificate, Terms: root.Terms}
 	if header.IsHandover() {
 		handovers = append(handovers, header)
 	}
-	next := &Checkpoint{
-		FormatVersion: checkpointFormatVersion, Header: header.Header, Certificate: header.Certificate, Terms: slices.Clip(root.Terms),
+	if len(handovers) > 0 {
+		next.Terms = slices.Clone(root.Terms)
 	}
-	for _, handover := range handovers {
-		next.Terms = append(next.Terms, Term{handover.Round + 1, handover.NextCommitteeHash, handover.Certificate.Kind == chain.Restart})
+	for index, handover := range handovers {
+		next.Terms[len(next.Terms)-1].TotalWeight = totalWeights[index]
+		next.Terms = append(next.Terms, Term{
+			FirstRound: handover.Round + 1, CommitteeHash: handover.NextCommitteeHash,
+			FollowsBase: handover.Certificate.Kind == chain.Restart,
+		})
 	}
 	return &Advance{From: root, To: next, handovers: handovers}, nil
 }
@@ -134,32 +139,44 @@ func (v *Verifier) VerifyUnretired(ctx context.Context, source Source, header *c
 }
 
 // followHandovers verifies the handovers that lead from the next committee of root to that of header, and then header's certificate.
-// It returns those handovers. Each pairing check proves one more term or ends the search, so source cannot cause any other work.
+// It returns those handovers, and the total weight of the committee of each and of header.
+// Each pairing check proves one more term or ends the search, so source cannot cause any other work.
 func (v *Verifier) followHandovers(
 	ctx context.Context, source Source, root *Checkpoint, header *chain.CertifiedHeader,
-) (handovers []*chain.CertifiedHeader, err error) {
+) (handovers []*chain.CertifiedHeader, totalWeights []uint64, err error) {
+	verifyHeader := func(header *chain.CertifiedHeader) error {
+		if err := v.VerifyCertificate(ctx, source, header); err != nil {
+			return err
+		}
+		committee, err := v.LoadCommittee(ctx, source, header.CommitteeHash)
+		if err == nil {
+			totalWeights = append(totalWeights, committee.TotalWeight())
+		}
+		return err
+	}
 	var page []chain.CertifiedHeader
 	for hash, previousRound := root.Header.NextCommitteeHash, uint64(0); hash != header.CommitteeHash; page = page[1:] {
 		if len(page) == 0 {
 			if page, err = source.GetHandovers(ctx, hash); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 		}
 		switch {
 		case ctx.Err() != nil:
-			return nil, ctx.Err()
+			return nil, nil, ctx.Err()
 		case len(page) == 0 || page[0].Round >= header.Round || page[0].Round <= previousRound:
-			return nil, NewUnverifiableError("no handover leads to committee %s of round %d", header.CommitteeHash, header.Round)
+			return nil, nil, NewUnverifiableError("no handover leads to committee %s of round %d", header.CommitteeHash, header.Round)
 		case page[0].CommitteeHash != hash:
-			return nil, NewUnverifiableError("handovers[%d] has committee_hash %s, expected %s",
+			return nil, nil, NewUnverifiableError("handovers[%d] has committee_hash %s, expected %s",
 				len(handovers), page[0].CommitteeHash, hash)
 		case !page[0].IsHandover():
-			return nil, NewUnverifiableError("handovers[%d], round %d, names no new committee", len(handovers), page[0].Round)
+			return nil, nil, NewUnverifiableError("handovers[%d], round %d, names no new committee", len(handovers), page[0].Round)
 		}
-		if err := v.VerifyCertificate(ctx, source, &page[0]); err != nil {
-			return nil, err
+		if err := verifyHeader(&page[0]); err != nil {
+			return nil, nil, err
 		}
 		handovers, hash, previousRound = append(handovers, &page[0]), page[0].NextCommitteeHash, page[0].Round
 	}
-	return handovers, v.VerifyCertificate(ctx, source, header)
+	err = verifyHeader(header)
+	return handovers, totalWeights, err
 }

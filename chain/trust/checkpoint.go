@@ -37,6 +37,9 @@ type Term struct {
 	// FollowsBase is set if the handover before FirstRound was verified with the certificate of a restart. Unlike that of
 	// any other base, its leaf is not marked, because the next committee keeps the incarnation.
 	FollowsBase bool `json:"follows_base,omitzero"`
+	// TotalWeight is that of a committee whose handover was verified, so that its prices need no document.
+	// It is 0 in the last term, and in the terms that an earlier release has ended.
+	TotalWeight uint64 `json:"total_weight,omitzero"`
 }
 
 // Arrival is the time at which a round was first verified. Its prices, and those of earlier rounds, are at least that old.
@@ -47,11 +50,8 @@ type Arrival struct {
 
 // NewGenesisCheckpoint returns the root of trust of a reader that has verified nothing.
 func NewGenesisCheckpoint(genesis *chain.Genesis) *Checkpoint {
-	return &Checkpoint{FormatVersion: checkpointFormatVersion, Header: *genesis.Header(), Terms: []Term{newFirstTerm(genesis)}}
-}
-
-func newFirstTerm(genesis *chain.Genesis) Term {
-	return Term{FirstRound: 1, CommitteeHash: genesis.Committee.Hash()}
+	terms := []Term{{FirstRound: 1, CommitteeHash: genesis.Committee.Hash()}}
+	return &Checkpoint{FormatVersion: checkpointFormatVersion, Header: *genesis.Header(), Terms: terms}
 }
 
 // ParseCheckpoint decodes the JSON of a checkpoint, and checks that it belongs to genesis. It does not check its age.
@@ -95,7 +95,7 @@ func (c *Checkpoint) validate(genesis *chain.Genesis) error {
 		return fmt.Errorf("header: %w", c.Header.CheckFormat())
 	case c.Header.NetworkID != genesis.NetworkID():
 		return fmt.Errorf("header.network_id is %s, the genesis file has %s", c.Header.NetworkID, genesis.NetworkID())
-	case len(c.Terms) == 0 || c.Terms[0] != newFirstTerm(genesis):
+	case len(c.Terms) == 0 || c.Terms[0].FirstRound != 1 || c.Terms[0].CommitteeHash != genesis.Committee.Hash():
 		return errors.New("terms does not start with the genesis committee in round 1")
 	case c.FindTermIndex(c.Header.Round+1) != len(c.Terms)-1 || c.Terms[len(c.Terms)-1].CommitteeHash != c.Header.NextCommitteeHash:
 		return fmt.Errorf("terms does not end with header.next_committee_hash %s", c.Header.NextCommitteeHash)

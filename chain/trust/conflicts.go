@@ -30,7 +30,7 @@ func (v *Verifier) reportConflict(ctx context.Context, source Source, root *Chec
 		err = NewUnverifiableError("round %d is not in the chain after restart %d", header.Round, root.Header.Incarnation)
 	case !root.HasCommittee(header.CommitteeHash):
 		var handovers []*chain.CertifiedHeader
-		handovers, err = v.followHandovers(ctx, source, root, header)
+		handovers, _, err = v.followHandovers(ctx, source, root, header)
 		if err == nil && handovers[0].Round <= root.Header.Round {
 			conflict.Conflicting, conflict.Proof = *handovers[0], nil
 		}

@@ -182,6 +182,7 @@ test("concurrent first reads verify each handover once", async (context) => {
   );
   assert.deepEqual(errors, []);
   assert.equal(client.exportCheckpoint().match(/first_round/g)?.length, 3);
+  assert.equal(client.exportCheckpoint().match(/"total_weight":[1-9]/g)?.length, 2);
 });
 
 const faultyListeners: [string, RequestListener, string][] = [

@@ -171,7 +171,12 @@ export const checkpointSchema = v.strictObject({
   header: headerSchema,
   certificate: v.optional(certificateSchema),
   terms: v.array(
-    v.strictObject({ first_round: defineInteger(1), committee_hash: hashSchema, follows_base: v.optional(v.boolean()) }),
+    v.strictObject({
+      first_round: defineInteger(1),
+      committee_hash: hashSchema,
+      follows_base: v.optional(v.boolean()),
+      total_weight: v.optional(defineInteger(1)),
+    }),
   ),
   early_round: earlyRoundSchema,
   unconfirmed_from: v.optional(defineInteger(1)),

@@ -221,7 +221,7 @@ export class Verifier {
   /** Makes the newer `answer` the checkpoint, unless a concurrent read has moved that meanwhile. */
   async #advanceCheckpoint(answer: HeaderAnswer, source: Source): Promise<void> {
     const { trust } = this;
-    const { newestHeader: trusted, terms: trustedTerms } = trust;
+    const trusted = trust.newestHeader;
     const header = extractHeader(answer);
     const handovers = await this.#verifyHandovers(trusted, header, source);
     const [first = header] = handovers;
@@ -236,7 +236,7 @@ export class Verifier {
       committee_hash: handover.next_committee_hash,
       ...(isUncertified(handover) && { follows_base: true }),
     }));
-    const terms = newTerms.length > 0 ? [...trustedTerms, ...newTerms] : trustedTerms;
+    const terms = trust.appendTerms(newTerms);
     const isHandoverDue = trusted.pending_committee_hash !== ZERO_HASH && header.round + 1 >= trusted.activation_round;
     const isUnconfirmed = trust.isStale || trust.unconfirmedTermIndex !== undefined;
     if (isUnconfirmed || (isHandoverDue && first.next_committee_hash !== trusted.pending_committee_hash))

@@ -170,6 +170,15 @@ export class TrustState {
     return this.terms.findLastIndex((term) => term.first_round <= round);
   }
 
+  /** Returns `terms` followed by `newTerms`. Each that has ended keeps the total weight of its loaded committee, which the Go SDK reads. */
+  appendTerms(newTerms: readonly Term[]): readonly Term[] {
+    if (newTerms.length === 0) return this.terms;
+    return [...this.terms, ...newTerms].map((term) => {
+      const committee = term === newTerms.at(-1) ? undefined : this.committees.get(term.committee_hash);
+      return committee === undefined ? term : { ...term, total_weight: Number(committee.totalWeight) };
+    });
+  }
+
   /** Reports whether `header` is a handover that only the certificate of a restart has proven. No history leaf marks such a base. */
   isHandoverBase({ round }: Header): boolean {
     return this.terms.some((term) => term.follows_base === true && term.first_round === round + 1);
