@@ -17,8 +17,8 @@ import (
 // minScanRounds is the first page of a search in rounds of format 1. A node serves a range of that size before other history.
 const minScanRounds = 16
 
-// GetLastPrice returns the newest firm price of the latest listing of pair under its own round and timestamp, also after
-// its delisting. A stale one comes inside a *StaleError. If that listing has had no price, it fails as GetPrice does.
+// GetLastPrice returns the newest firm price of pair, in any of its listings, under its own round and timestamp.
+// A stale one comes inside a *StaleError. If the pair has never had a price, it fails as GetPrice does.
 func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) {
 	pair, err := chain.NormalizePair(pair)
 	if err != nil {
@@ -106,25 +106,49 @@ func (c *Client) findLastPrice(ctx context.Context, pair string, result pairResu
 type unpricedRange struct{ after, last uint64 }
 
 // findEarlierRound takes an unpriced result that names no last priced round. It returns an earlier round whose successors
-// up to that result have no price, or 0 if no earlier round of the listing has one.
+// up to that result have no price, or 0 if no earlier round has one.
 func (c *Client) findEarlierRound(ctx context.Context, pair string, result pairResult) (uint64, error) {
 	switch {
 	case result.needsFormat1Listing(pair):
 		lastRounds, err := c.listLastListedRounds(ctx, result.committee)
-		return lastRounds[pair], err
+		// The round is 0 for a pair that the next committee lists again.
+		if round, wasListed := lastRounds[pair]; round > 0 || !wasListed {
+			return round, err
+		}
 	case !result.isListed:
 		return c.trust.GetCheckpoint().FindHandoverRound(result.committee.FindFormerPair(pair).CommitteeHash), nil
-	case result.header.FormatVersion != chain.Format1:
-		return 0, nil
 	}
 	if isDenied, err := c.isLastPriceDenied(ctx, pair); isDenied || err != nil {
 		return 0, err
 	}
-	return c.scanFormat1Rounds(ctx, pair, result.header)
+	if result.isListed && result.header.FormatVersion == chain.Format1 {
+		return c.scanFormat1Rounds(ctx, pair, result.header)
+	}
+	return c.findEarlierListing(ctx, pair, result)
+}
+
+// findEarlierListing returns the last round of the listing of pair before that of result, or 0.
+func (c *Client) findEarlierListing(ctx context.Context, pair string, result pairResult) (uint64, error) {
+	checkpoint, isSameListing := c.trust.GetCheckpoint(), result.isListed
+	for _, term := range slices.Backward(checkpoint.Terms[:checkpoint.FindTermIndex(result.header.Round)]) {
+		committee, err := c.GetCommittee(ctx, term.CommitteeHash)
+		if err != nil {
+			return 0, err
+		}
+		if former := committee.FindFormerPair(pair); former != nil {
+			return checkpoint.FindHandoverRound(former.CommitteeHash), nil
+		}
+		if committee.FindPair(pair) < 0 {
+			isSameListing = false
+		} else if !isSameListing {
+			return checkpoint.FindHandoverRound(term.CommitteeHash), nil
+		}
+	}
+	return 0, nil
 }
 
 // isLastPriceDenied reports whether an endpoint denies that pair has had a price, and no other claims one.
-// Without that denial, the scan for a pair that has never had a price would read its whole history.
+// Without that denial, the search for a pair that has never had a price would read its whole history.
 func (c *Client) isLastPriceDenied(ctx context.Context, pair string) (bool, error) {
 	if _, isScanned := c.unpricedRanges.Load(pair); isScanned {
 		return false, nil

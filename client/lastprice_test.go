@@ -140,7 +140,7 @@ func TestLastPriceIsFoundAcrossListings(t *testing.T) {
 		network.HandOver(0, []string{"BTC-USD"})
 		network.HandOver(0, []string{"BTC-USD", "T1-USD"})
 		lastListedRound = network.HandOver(0, []string{"BTC-USD"}).Header.Round
-		// The second listing of T2-USD has no price, and may be another asset.
+		// The last listing of T2-USD has no price.
 		network.HandOver(4, []string{"BTC-USD", "NEW-USD", "T2-USD"})
 	}, func(t *testing.T, network *apitest.Network) {
 		hiding := startRewritingNode(t, network, "/v1/prices/", "/v1/prices/T1-USD?round=1")
@@ -151,9 +151,9 @@ func TestLastPriceIsFoundAcrossListings(t *testing.T) {
 			return
 		}
 		requireStaleLastPrice(t, oracle, "T1-USD", int(lastListedRound))
+		requireStaleLastPrice(t, oracle, "T2-USD", 4)
 		oracle = newClient(t, network, client.Options{}, startNode(t, network).URL)
-		for pair, expectedErr := range map[string]error{"NEW-USD": client.ErrNoPrice, "T2-USD": client.ErrNoPrice,
-			"NOPE-USD": client.ErrNotListed} {
+		for pair, expectedErr := range map[string]error{"NEW-USD": client.ErrNoPrice, "NOPE-USD": client.ErrNotListed} {
 			_, err := oracle.GetLastPrice(newContext(t), pair)
 			require.ErrorIs(t, err, expectedErr)
 		}

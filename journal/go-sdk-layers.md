@@ -92,4 +92,4 @@ Wrong guesses:
 
 That is barely smaller in lines, and larger in bytes. The deleted mechanisms were replaced by bounds, restarts, orphans, the cross-check, `Retry-After` and the rules of format 1, and nodes now share three of the layers.
 Most of the last step removed duplicates: one type for recurring background tasks, one state per endpoint, and one transcript per request, four at a time. About 100 lines are only the imports of merged files.
-A last price no longer searches earlier listings of a relisted pair, which downloaded every committee and may have named another asset.
+Removing the search through a relisted pair's earlier listings was a mistake, and is reverted: the previous release, TypeScript and the node all return that price.
