@@ -140,7 +140,7 @@ func TestLastPriceIsFoundAcrossListings(t *testing.T) {
 		network.HandOver(0, []string{"BTC-USD"})
 		network.HandOver(0, []string{"BTC-USD", "T1-USD"})
 		lastListedRound = network.HandOver(0, []string{"BTC-USD"}).Header.Round
-		// The second listing of T2-USD has no price, and may be another asset.
+		// The last listing of T2-USD has no price.
 		network.HandOver(4, []string{"BTC-USD", "NEW-USD", "T2-USD"})
 	}, func(t *testing.T, network *apitest.Network) {
 		hiding := startRewritingNode(t, network, "/v1/prices/", "/v1/prices/T1-USD?round=1")
@@ -151,9 +151,9 @@ func TestLastPriceIsFoundAcrossListings(t *testing.T) {
 			return
 		}
 		requireStaleLastPrice(t, oracle, "T1-USD", int(lastListedRound))
+		requireStaleLastPrice(t, oracle, "T2-USD", 4)
 		oracle = newClient(t, network, client.Options{}, startNode(t, network).URL)
-		for pair, expectedErr := range map[string]error{"NEW-USD": client.ErrNoPrice, "T2-USD": client.ErrNoPrice,
-			"NOPE-USD": client.ErrNotListed} {
+		for pair, expectedErr := range map[string]error{"NEW-USD": client.ErrNoPrice, "NOPE-USD": client.ErrNotListed} {
 			_, err := oracle.GetLastPrice(newContext(t), pair)
 			require.ErrorIs(t, err, expectedErr)
 		}
@@ -184,6 +184,29 @@ func TestLastPriceIsNotDownloadedAgain(t *testing.T) {
 		// Without a history root, the client verifies the priced round again.
 		require.Equal(t, map[bool]int32{true: 2}[network.IsFormat1], rangeCount.Load())
 	})
+}
+
+func TestFailedSearchInFormat1KeepsItsProgress(t *testing.T) {
+	t.Parallel()
+	network := newFormat1Network(1)
+	for range 100 {
+		network.AddRound(newConstantPrices(chain.NoPrice))
+	}
+	// The pages start at the rounds 85, 21 and 1.
+	var refusedFrom atomic.Value
+	url := startDishonestNode(t, network, "/v1/rounds", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if r.URL.Query().Get("from") == refusedFrom.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		honest.ServeHTTP(w, r)
+	})
+	oracle := newClient(t, network, client.Options{}, url)
+	refusedFrom.Store("21")
+	_, err := oracle.GetLastPrice(newContext(t), "BTC-USD")
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	refusedFrom.Store("85")
+	requireStaleLastPrice(t, oracle, "BTC-USD", 1)
 }
 
 // Each requested round takes 125 ms of the link, as 32 rounds take 4 s.

@@ -44,7 +44,10 @@ A price now computes its two bounds, and a round has larger results and a keccak
 | Download the round's committee | About 56 KB at 120 members (2.8 MB for 50), over three times the limit |
 | A route for the committee's summary, which holds the weight | Small, but a committee of version 1 has no summary. Not built |
 | Remove the field or change its type | The compiler would find each use, but programs must upgrade without a change to their source |
-| **0 unless the committee is loaded, and `GetTotalWeight`** | Chosen, with an upgrade step. JSON and the commands omit the field instead of showing 0 |
+| 0 unless the committee is loaded, and a method that loads it | Built first, and wrong: an existing program's threshold on `CountedWeight` passed silently (CL311) |
+| **Each ended term of the checkpoint keeps the weight** | Chosen. The committee is loaded for its handover anyway. A term that an earlier release has ended lacks the weight, so its first price in each process loads the committee |
+
+TypeScript's prices have no total weight, so it had no such fault. It writes the key too, because the SDKs share checkpoint files.
 
 ## Retired keys
 
@@ -58,7 +61,7 @@ Before a stale checkpoint advances, the client asks all other endpoints for the 
 
 An endpoint that misses the wait was first asked again with a backoff of up to 5 s, one request at a time. A read right after its outage then returned the forged round from the cache (CL131).
 Now the requests overlap at one per second, and a read of history under a stale checkpoint asks too. That costs such a read `HedgeDelay` in a halt beside a hung endpoint.
-This state is in memory only, so a short-lived process can save a forged checkpoint. Saving it would bring back a pending file.
+This state was in memory only, so a short-lived process could save a forged checkpoint. [A review](review-history-proofs.md) added one field to the checkpoint for it.
 
 ## What the tests found
 
@@ -89,4 +92,4 @@ Wrong guesses:
 
 That is barely smaller in lines, and larger in bytes. The deleted mechanisms were replaced by bounds, restarts, orphans, the cross-check, `Retry-After` and the rules of format 1, and nodes now share three of the layers.
 Most of the last step removed duplicates: one type for recurring background tasks, one state per endpoint, and one transcript per request, four at a time. About 100 lines are only the imports of merged files.
-A last price no longer searches earlier listings of a relisted pair, which downloaded every committee and may have named another asset.
+Removing the search through a relisted pair's earlier listings was a mistake, and is reverted: the previous release, TypeScript and the node all return that price.

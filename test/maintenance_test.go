@@ -27,6 +27,7 @@ func (c *cluster) moveToSparePort(id int) {
 
 // Each operator acts as soon as the previous one has started its process, so only `ok-to-stop` paces them.
 func TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice(t *testing.T) {
+	skipUnlessDeadlinesAreChecked(t)
 	t.Parallel()
 	runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
 		firstRound := c.readUntil(0, "a round in which all members price all pairs", func(snapshot *client.Snapshot) bool {
@@ -53,7 +54,8 @@ func TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice(t *testing.T) {
 			require.NotNil(c.t, round, "round %d is %s", number, code)
 			for pair, price := range round.Prices {
 				if price.Status != schema.StatusPriced {
-					c.t.Fatalf("%s in round %d is %s; reports by member: %v", price.Pair, number, price.Reason, c.describeReports(number, pair))
+					c.t.Fatalf("%s in round %d is %s; reports by member: %v",
+						price.Pair, number, price.Reason, c.describeReports(number, pair))
 				}
 			}
 		}

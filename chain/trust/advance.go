@@ -1,7 +1,9 @@
 package trust
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +15,11 @@ type Advance struct {
 	From, To *Checkpoint
 	// handovers begin the terms that To adds.
 	handovers []*chain.CertifiedHeader
+}
+
+// GetFirstRound returns the round from which on the handovers need a comparison.
+func (a *Advance) GetFirstRound() uint64 {
+	return cmp.Or(a.From.UnconfirmedFrom, a.From.Header.Round+1)
 }
 
 // dropsPendingChange reports whether a committee that was about to retire has not handed over to the approved successor.
@@ -27,7 +34,7 @@ func (v *Verifier) prepareAdvance(ctx context.Context, source Source, root *Chec
 	if root.IsRetired(header.CommitteeHash) {
 		return nil, v.reportConflict(ctx, source, root, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *header})
 	}
-	handovers, err := v.followHandovers(ctx, source, root, header)
+	handovers, totalWeights, err := v.followHandovers(ctx, source, root, header)
 	if err != nil {
 		return nil, err
 	}
@@ -35,14 +42,19 @@ func (v *Verifier) prepareAdvance(ctx context.Context, source Source, root *Chec
 		return nil, v.RaiseFork(ctx, source, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *handovers[0]})
 	}
 
+	next := &Checkpoint{FormatVersion: checkpointFormatVersion, Header: header.Header, Certificate: header.Certificate, Terms: root.Terms}
 	if header.IsHandover() {
 		handovers = append(handovers, header)
 	}
-	next := &Checkpoint{
-		FormatVersion: checkpointFormatVersion, Header: header.Header, Certificate: header.Certificate, Terms: slices.Clip(root.Terms),
+	if len(handovers) > 0 {
+		next.Terms = slices.Clone(root.Terms)
 	}
-	for _, handover := range handovers {
-		next.Terms = append(next.Terms, Term{handover.Round + 1, handover.NextCommitteeHash, handover.Certificate.Kind == chain.Restart})
+	for index, handover := range handovers {
+		next.Terms[len(next.Terms)-1].TotalWeight = totalWeights[index]
+		next.Terms = append(next.Terms, Term{
+			FirstRound: handover.Round + 1, CommitteeHash: handover.NextCommitteeHash,
+			FollowsBase: handover.Certificate.Kind == chain.Restart,
+		})
 	}
 	return &Advance{From: root, To: next, handovers: handovers}, nil
 }
@@ -51,7 +63,7 @@ func (v *Verifier) prepareAdvance(ctx context.Context, source Source, root *Chec
 // if the last committee has handed over, and is a *ForkError if an earlier one has named two successors.
 // After any other error, source has confirmed nothing.
 func (v *Verifier) CompareHandovers(ctx context.Context, source Source, advance *Advance) error {
-	terms := advance.To.Terms[len(advance.From.Terms)-1:]
+	terms := advance.To.Terms[advance.To.FindTermIndex(advance.GetFirstRound()):]
 	for {
 		page, err := source.GetHandovers(ctx, terms[0].CommitteeHash)
 		if err != nil || len(page) == 0 {
@@ -79,16 +91,33 @@ func (v *Verifier) reportOtherHandover(
 	if err := v.VerifyCertificate(ctx, source, handover); err != nil {
 		return err
 	}
-	if last := &advance.To.Header; committeeHash == last.NextCommitteeHash || handover.NextCommitteeHash == last.NextCommitteeHash {
-		return fmt.Errorf("round %d: %w in round %d, as another endpoint shows", last.Round, ErrRetired, handover.Round)
-	}
 	trusted := advance.To.GetCertifiedHeader()
+	errRetired := fmt.Errorf("round %d: %w in round %d, as an endpoint shows", trusted.Round, ErrRetired, handover.Round)
+	isSameHandover := committeeHash == trusted.CommitteeHash && handover.NextCommitteeHash == trusted.NextCommitteeHash
+	if isSameHandover || committeeHash == trusted.NextCommitteeHash {
+		return errRetired
+	}
 	for _, own := range advance.handovers {
 		if own.CommitteeHash == committeeHash {
 			trusted = own
 		}
 	}
-	return v.RaiseFork(ctx, source, &ForkError{Trusted: *trusted, Conflicting: *handover})
+	// The advance is refused even if the alarm fails.
+	return errors.Join(v.RaiseFork(ctx, source, &ForkError{Trusted: *trusted, Conflicting: *handover}), errRetired)
+}
+
+// CompareAdvance is CompareHandovers, whose ErrRetired also covers a stale header that a restart has dropped.
+// A checkpoint at such an orphan would report the truncation of rounds that no caller has received.
+func (v *Verifier) CompareAdvance(ctx context.Context, source Source, advance *Advance) error {
+	header := &advance.To.Header
+	if err := v.CompareHandovers(ctx, source, advance); err != nil || !v.IsStale(advance.To) {
+		return err
+	}
+	first, err := source.GetFirstHeader(ctx, header.Round)
+	if err != nil || NewTruncation(header, &first.Header) == nil || v.VerifyCertificate(ctx, source, first) != nil {
+		return nil //nolint:nilerr // An unproven claim refuses nothing.
+	}
+	return fmt.Errorf("round %d: %w, or restarted without it in round %d", header.Round, ErrRetired, first.Incarnation)
 }
 
 // VerifyUnretired checks that header is certified by a committee that the checkpoint does not know as retired.
@@ -110,32 +139,44 @@ func (v *Verifier) VerifyUnretired(ctx context.Context, source Source, header *c
 }
 
 // followHandovers verifies the handovers that lead from the next committee of root to that of header, and then header's certificate.
-// It returns those handovers. Each pairing check proves one more term or ends the search, so source cannot cause any other work.
+// It returns those handovers, and the total weight of the committee of each and of header.
+// Each pairing check proves one more term or ends the search, so source cannot cause any other work.
 func (v *Verifier) followHandovers(
 	ctx context.Context, source Source, root *Checkpoint, header *chain.CertifiedHeader,
-) (handovers []*chain.CertifiedHeader, err error) {
+) (handovers []*chain.CertifiedHeader, totalWeights []uint64, err error) {
+	verifyHeader := func(header *chain.CertifiedHeader) error {
+		if err := v.VerifyCertificate(ctx, source, header); err != nil {
+			return err
+		}
+		committee, err := v.LoadCommittee(ctx, source, header.CommitteeHash)
+		if err == nil {
+			totalWeights = append(totalWeights, committee.TotalWeight())
+		}
+		return err
+	}
 	var page []chain.CertifiedHeader
 	for hash, previousRound := root.Header.NextCommitteeHash, uint64(0); hash != header.CommitteeHash; page = page[1:] {
 		if len(page) == 0 {
 			if page, err = source.GetHandovers(ctx, hash); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 		}
 		switch {
 		case ctx.Err() != nil:
-			return nil, ctx.Err()
+			return nil, nil, ctx.Err()
 		case len(page) == 0 || page[0].Round >= header.Round || page[0].Round <= previousRound:
-			return nil, NewUnverifiableError("no handover leads to committee %s of round %d", header.CommitteeHash, header.Round)
+			return nil, nil, NewUnverifiableError("no handover leads to committee %s of round %d", header.CommitteeHash, header.Round)
 		case page[0].CommitteeHash != hash:
-			return nil, NewUnverifiableError("handovers[%d] has committee_hash %s, expected %s",
+			return nil, nil, NewUnverifiableError("handovers[%d] has committee_hash %s, expected %s",
 				len(handovers), page[0].CommitteeHash, hash)
 		case !page[0].IsHandover():
-			return nil, NewUnverifiableError("handovers[%d], round %d, names no new committee", len(handovers), page[0].Round)
+			return nil, nil, NewUnverifiableError("handovers[%d], round %d, names no new committee", len(handovers), page[0].Round)
 		}
-		if err := v.VerifyCertificate(ctx, source, &page[0]); err != nil {
-			return nil, err
+		if err := verifyHeader(&page[0]); err != nil {
+			return nil, nil, err
 		}
 		handovers, hash, previousRound = append(handovers, &page[0]), page[0].NextCommitteeHash, page[0].Round
 	}
-	return handovers, v.VerifyCertificate(ctx, source, header)
+	err = verifyHeader(header)
+	return handovers, totalWeights, err
 }

@@ -156,3 +156,42 @@ func TestGatewayThatIsFarBehindServesTheNewestRoundBeforeItsBackfill(t *testing.
 	gateway.requireHistory(1)
 	gateway.waitForResponse("/v1/rounds/19", http.StatusGone, `"skipped"`)
 }
+
+// The restart also drops the stored round at the height of its first one, which alone would prove no fork.
+func TestRestartThatDropsAHandoverRaisesTheAlarmAtAGateway(t *testing.T) {
+	t.Parallel()
+	for _, laterCount := range []int{0, 3} {
+		t.Run(fmt.Sprint("laterCount=", laterCount), func(t *testing.T) {
+			t.Parallel()
+			network := newNetwork(12)
+			network.HandOver(1, chaintest.NewPairs(3))
+			network.AddRounds(laterCount)
+			upstreamURL, replace := startReplaceableUpstream(t, network.StartNode(t, apitest.NodeOptions{}))
+			gateway := newGateway(t, network, upstreamURL).start()
+			gateway.waitForTip()
+
+			restarted := copyPrefix(network).AddRestart(60, true)
+			network.AdvanceClock(restarted.Now().Sub(network.Now()))
+			replace(restarted.StartNode(t, apitest.NodeOptions{}))
+			gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
+		})
+	}
+}
+
+// The validators start from one snapshot, publish one round, and then start from a later snapshot of the first chain.
+func TestGatewayFollowsARestartOnRoundsThatAnEarlierRestartHadDropped(t *testing.T) {
+	t.Parallel()
+	const firstRestart, secondRestart = 30, 40
+	second := newNetwork(20)
+	first := copyPrefix(second)
+	first.Restart(firstRestart)
+	first.AddRound(chaintest.Options{Round: firstRestart})
+	upstreamURL, replace := startReplaceableUpstream(t, first.StartNode(t, apitest.NodeOptions{}))
+	gateway := newGateway(t, first, upstreamURL).start()
+	gateway.waitForTip()
+
+	switchNetwork(first, second.AddRestart(secondRestart, true), gateway)
+	replace(second.StartNode(t, apitest.NodeOptions{}))
+	gateway.requireHistory(1)
+	gateway.waitForResponse("/v1/orphans", http.StatusOK, first.Tip.Header.Hash().String())
+}

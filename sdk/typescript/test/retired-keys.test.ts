@@ -74,10 +74,29 @@ for (const [name, read] of Object.entries(pastReads)) {
     for (const forged of [forgedTerm, forgedPresent, [...forgedTerm, lateHandover]]) {
       const urls = [await startMockNode(context, forged), await startMockNode(context, authentic)];
       assert.equal((await read(await resumeClient(context, [round1], urls, setClock(3001)), round600))?.hash, round600.hash);
-      assert.equal((await read(createClient(urls, setClock(3001)).client, round600))?.hash, round600.hash);
+      const { client } = createClient(urls, setClock(3001));
+      for (const snapshot of await Promise.all([read(client, round600), read(client, round600)]))
+        assert.equal(snapshot?.hash, round600.hash);
     }
   });
 }
+
+test("retired keys cannot answer for the start of the next term", async (context) => {
+  const expected = getItem(authentic, -2);
+  const header = { timestamp_ms: expected.timestamp_ms + 1 };
+  const forged = [forgedRound1, signRound(forgedRound1, 2400, firstCommittee, { next: secondCommittee, header })];
+  const urls = [await startMockNode(context, forged), await startMockNode(context, authentic)];
+  for (const options of [{}, { pairs: ["BTC-USD"] }]) {
+    const client = await resumeClient(context, authentic, urls);
+    assert.equal((await client.getRoundAtTime(expected.timestamp_ms, options)).hash, expected.hash);
+  }
+});
+
+test("a branch of an invented committee raises no alarm", async (context) => {
+  const url = await startMockNode(context, forgedSuccession.with(1, { ...forgedHandover, certificate: round1.certificate }));
+  const client = await resumeClient(context, [round1, round600], [url], setClock(3001));
+  await assert.rejects(client.getLatestRound(), { code: "unverifiable" });
+});
 
 test("a handover that retired keys have moved does not enter the terms", async (context) => {
   const moved = signRound(round1, 600, firstCommittee, { next: secondCommittee });
@@ -146,4 +165,41 @@ test("a view follows a forgery only until an honest endpoint is back", { timeout
   await assert.rejects(async () => {
     for (;;) await setTimeout(10, await view.waitForRound(), { signal: context.signal });
   }, ForkError);
+});
+
+for (const [name, forged] of Object.entries({ present: forgedPresent, successor: forgedSuccession }))
+  test(`a later process repeats the cross-check that has missed a forged ${name}`, async (context) => {
+    const [rounds, honest] = [[...forged], refuseRequests(/./)];
+    const urls = [await startMockNode(context, rounds), await startMockNode(context, authentic, honest)];
+    let checkpoint = await createCheckpoint(context, [round1]);
+    for (const round of [3001, 3002, 3003]) {
+      const { client } = createClient(urls, { checkpoint, ...setClock(round) });
+      if (round === 3003) {
+        delete honest.intercept;
+        await assert.rejects(client.getLatestRound());
+        return assert.rejects(client.getRound(600), ForkError);
+      }
+      assert.equal((await client.getLatestRound()).round, round);
+      checkpoint = client.exportCheckpoint();
+      rounds.push(signRound(getItem(rounds, -1), round + 1, name === "present" ? firstCommittee : inventedCommittee));
+    }
+  });
+
+test("a checkpoint is unconfirmed only until every endpoint has answered", async (context) => {
+  const [rounds, second] = [authentic.slice(0, -1), refuseRequests(/./)];
+  const urls = [await startMockNode(context, rounds), await startMockNode(context, rounds, second)];
+  const first = await resumeClient(context, [round1], urls, setClock(3000));
+  await first.getLatestRound();
+  assert.equal((JSON.parse(first.exportCheckpoint()) as Checkpoint).unconfirmed_from, 1);
+  delete second.intercept;
+  rounds.push(latest);
+  const { client } = createClient(urls, { checkpoint: first.exportCheckpoint(), ...setClock(3001) });
+  await client.getLatestRound();
+  assert.equal(client.exportCheckpoint(), await createCheckpoint(context, authentic));
+});
+
+test("a handover with the certificate of a restart does not evade the cross-check", async (context) => {
+  const forged = forgedSuccession.with(1, chain.signRestart(forgedHandover, 700, firstCommittee));
+  const urls = [await startMockNode(context, forged), await startMockNode(context, authentic)];
+  await assert.rejects((await resumeClient(context, [round1], urls, setClock(3001))).getLatestRound(), ForkError);
 });
