@@ -33,13 +33,13 @@ func (h *committeeHistory) searchHandover(index *termIndex, highHeight uint64) (
 	return nil, highHeight + 2, nil
 }
 
-// findIntactRound probes height, and then at doubling distances up to both ends of the interval.
+// findIntactRound probes height, and then at doubling distances up to both ends of the interval. The round may lack its results.
 func (h *committeeHistory) findIntactRound(height, lowHeight, highHeight uint64) (*chain.Round, error) {
-	round, err := h.store.RoundAtHeight(height)
+	round, err := h.store.HeaderAtHeight(height)
 	for distance := uint64(2); isAbsent(err) && distance <= 2*(highHeight-lowHeight); distance *= 2 {
-		round, err = h.store.RoundAtHeight(min(height+distance, highHeight))
+		round, err = h.store.HeaderAtHeight(min(height+distance, highHeight))
 		if isAbsent(err) {
-			round, err = h.store.RoundAtHeight(height - min(distance, height-lowHeight))
+			round, err = h.store.HeaderAtHeight(height - min(distance, height-lowHeight))
 		}
 	}
 	return round, err

@@ -137,7 +137,7 @@ func (g *gateway) probeTranscripts(ctx context.Context, missing []*chain.Header)
 // findMissingTranscripts returns, in increasing order, the readable headers that lack a transcript within retention.
 func (g *gateway) findMissingTranscripts(lowHeight, highHeight uint64) (headers []*chain.Header) {
 	for height := max(lowHeight, g.getFirstTranscriptHeight()); height <= highHeight; height += 2 {
-		round, err := g.store.RoundAtHeight(height)
+		round, err := g.store.HeaderAtHeight(height)
 		if err == nil && round.IsCertified() && round.Header.Round >= g.store.FirstRetainedRound() &&
 			!g.store.HasTranscript(round.Header.Round) {
 			headers = append(headers, new(round.Header))

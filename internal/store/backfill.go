@@ -167,13 +167,20 @@ func (s *Store) replaceRecords(records []*record) error {
 		return nil
 	}
 	isRepair := s.tip.Load().findGap(records[0].index()) < 0
-	requiredBytes := reservedBytes + uint64(len(records)*len(records[0].encode()))
-	if freeBytes, err := s.options.getFreeBytes(s.directory); !isRepair && err == nil && freeBytes < requiredBytes {
-		return fmt.Errorf("%w: %d bytes are free, expected %d", ErrLowDiskSpace, freeBytes, requiredBytes)
+	if err := s.checkFreeBytes(reservedBytes + uint64(len(records)*len(records[0].encode()))); err != nil && !isRepair {
+		return err
 	}
 	err := s.segments.writeRecords(records)
 	if isRepair && err == nil {
 		s.options.Logger.Info("repaired damaged history", "height", 2*records[0].index(), "round_count", len(records))
 	}
 	return err
+}
+
+// checkFreeBytes returns ErrLowDiskSpace if the file system reports fewer than requiredBytes.
+func (s *Store) checkFreeBytes(requiredBytes uint64) error {
+	if freeBytes, err := s.options.getFreeBytes(s.directory); err == nil && freeBytes < requiredBytes {
+		return fmt.Errorf("%w: %d bytes are free, expected %d", ErrLowDiskSpace, freeBytes, requiredBytes)
+	}
+	return nil
 }

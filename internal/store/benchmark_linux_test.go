@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -118,10 +117,7 @@ func BenchmarkHistory(b *testing.B) {
 				durations = append(durations, time.Since(start))
 			}
 			reportPercentiles(b, durations)
-			var memory runtime.MemStats
-			runtime.GC()
-			runtime.ReadMemStats(&memory)
-			b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
+			b.ReportMetric(measureHeap()/1e6, "heap-MB")
 		})
 	}
 	measure("reopen", func(b *testing.B) {

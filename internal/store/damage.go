@@ -48,12 +48,12 @@ func (s *Store) updateRunEnds(run indexRange) {
 }
 
 func (s *Store) isRecordDamaged(index uint64) bool {
-	_, err := s.readCheckedRecord(s.tip.Load(), index)
+	_, err := s.readCheckedRecord(s.tip.Load(), index, wholeRecord)
 	return isRecordDamage(err)
 }
 
 func (s *Store) needsRepair(index uint64) bool {
-	stored, err := s.readCheckedRecord(s.tip.Load(), index)
+	stored, err := s.readCheckedRecord(s.tip.Load(), index, wholeRecord)
 	if err != nil {
 		return isRecordDamage(err) || ignoreAbsence(err) != nil
 	}

@@ -14,18 +14,18 @@ var (
 	ErrLocked = errors.New("in use by another process")
 	// ErrNotPublished means that a round or height is beyond the newest stored one.
 	ErrNotPublished = errors.New("not published")
-	// ErrPruned means that a transcript is past its retention, or that a round precedes the store's checkpoint.
+	// ErrPruned means that a transcript is past its retention, or that a round precedes the store's checkpoint or retention.
 	ErrPruned = errors.New("pruned")
 	// ErrBeforeCheckpoint is the ErrPruned of a round.
-	ErrBeforeCheckpoint = fmt.Errorf("precedes the store's checkpoint: %w", ErrPruned)
+	ErrBeforeCheckpoint = fmt.Errorf("precedes the store's checkpoint or retention: %w", ErrPruned)
 	// ErrNotFound means that the store does not hold a transcript, a committee, or a price of a pair.
 	ErrNotFound = errors.New("not found")
 	// ErrDamaged means that stored data is unreadable. DamagedHeights then lists what to repair.
 	ErrDamaged = disk.ErrDamaged
 	// ErrDroppedTail means that damaged rounds follow the newest intact one.
 	ErrDroppedTail = errors.New("the newest stored rounds stay damaged")
-	// ErrLowDiskSpace means that a backfill would take the disk space that appends need.
-	ErrLowDiskSpace = errors.New("too little disk space to backfill more rounds")
+	// ErrLowDiskSpace means that a backfill or compaction would take the disk space that appends need.
+	ErrLowDiskSpace = errors.New("too little disk space to backfill or compress more history")
 	// ErrMissing means that a read needs a round that JumpTo has skipped.
 	ErrMissing = errors.New("is in a gap of the stored rounds")
 	// ErrHistoryMissing means that the store lacks hashes of the history tree.

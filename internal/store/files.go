@@ -20,7 +20,7 @@ const (
 	reloadInterval  = 10 * time.Second
 )
 
-// fileWriter writes files of one frame each. They appear atomically.
+// fileWriter writes files that appear atomically.
 type fileWriter struct {
 	temporaryDirectory string
 	syncFile           func(*os.File) error
@@ -40,21 +40,41 @@ func newFileWriter(temporaryDirectory string, syncFile func(*os.File) error) (*f
 	return &fileWriter{temporaryDirectory: temporaryDirectory, syncFile: syncFile}, err
 }
 
-// writeSyncedFile replaces path, and returns once it is durable.
+// writeSyncedFile replaces path with one frame, and returns once it is durable.
 func (w *fileWriter) writeSyncedFile(path string, payload []byte) error {
-	if err := errors.Join(disk.MakeDirectory(filepath.Dir(path)), disk.MakeDirectory(w.temporaryDirectory)); err != nil {
+	temporaryPath, err := w.prepareFile(func(file *os.File) error { return disk.WriteFrame(file, payload) })
+	if err != nil {
 		return err
+	}
+	return w.commitFile(temporaryPath, path)
+}
+
+// prepareFile returns the path of a temporary file whose content, the output of write, is durable.
+func (w *fileWriter) prepareFile(write func(*os.File) error) (string, error) {
+	if err := disk.MakeDirectory(w.temporaryDirectory); err != nil {
+		return "", err
 	}
 	file, err := os.CreateTemp(w.temporaryDirectory, temporaryPrefix)
 	if err != nil {
-		return err
+		return "", err
 	}
-	err = errors.Join(disk.WriteFrame(file, payload), w.syncFile(file), file.Close())
+	if err = write(file); err == nil {
+		err = w.syncFile(file)
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return "", errors.Join(err, os.Remove(file.Name()))
+	}
+	return file.Name(), nil
+}
+
+// commitFile durably moves a file of prepareFile to path.
+func (w *fileWriter) commitFile(temporaryPath, path string) error {
+	err := disk.MakeDirectory(filepath.Dir(path))
 	if err == nil {
-		err = os.Rename(file.Name(), path)
+		err = os.Rename(temporaryPath, path)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+		return errors.Join(err, os.Remove(temporaryPath))
 	}
 	return w.syncPath(filepath.Dir(path))
 }

@@ -179,6 +179,12 @@ func (f *fixture) findFiles(pattern string) []string {
 	return paths
 }
 
+func (f *fixture) getFileSize(path string) int64 {
+	info, err := os.Stat(path)
+	require.NoError(f.t, err)
+	return info.Size()
+}
+
 func (f *fixture) flipBit(path string, offset int64) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	require.NoError(f.t, err)

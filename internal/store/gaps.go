@@ -49,7 +49,7 @@ func (s *Store) ListGaps() (gaps []Gap) {
 		lastRound := current.header.Round
 		if position := current.findGap(run.Last + 1); position >= 0 {
 			lastRound = current.gaps[position].LastRound - (current.gaps[position].Last - run.Last)
-		} else if next, err := s.readUncheckedRecord(current, run.Last+1); err == nil {
+		} else if next, err := s.readUncheckedRecord(current, run.Last+1, headerPart); err == nil {
 			lastRound = next.round.Header.PreviousRound
 		}
 		gaps = append(gaps, Gap{2 * run.First, 2 * run.Last, lastRound, true})
@@ -205,7 +205,7 @@ func (s *Store) findGapBefore(firstIndex, nextIndex uint64) (found gap, isFound 
 	if firstIndex >= nextIndex {
 		return gap{}, false
 	}
-	next, err := s.segments.readRecord(nextIndex)
+	next, err := s.segments.readRecordPart(nextIndex, headerPart)
 	if err != nil {
 		return gap{}, false
 	}

@@ -42,13 +42,13 @@ func (s *Store) FindCommitteeWithoutHandover() (*chain.Committee, error) {
 	for _, skipped := range slices.Backward(current.gaps) {
 		firstHash := s.options.Genesis.Committee.Hash()
 		if skipped.First > 1 {
-			before, err := s.getRecord(current, skipped.First-1)
+			before, err := s.getRecordPart(current, skipped.First-1, headerPart)
 			if err != nil {
 				return nil, err
 			}
 			firstHash = before.round.Header.NextCommitteeHash
 		}
-		after, err := s.getRecord(current, skipped.Last+1)
+		after, err := s.getRecordPart(current, skipped.Last+1, headerPart)
 		if err != nil {
 			return nil, err
 		}

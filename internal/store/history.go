@@ -131,12 +131,14 @@ func (s *Store) writeLeaves(start uint64, leaves []chain.Hash, frontierSize uint
 
 // checkLeaf compares a header below the newest one with its leaf. It returns errOtherBranch, or ErrHistoryMissing without the leaf.
 func (s *Store) checkLeaf(header *chain.Header) error {
-	leaf, err := s.tree.ReadLeaf(header.HistorySize())
-	if err != nil {
-		return err
+	return s.checkLeafHash(header.HistorySize()+1, header.Hash())
+}
+
+// checkLeafHash is checkLeaf for the hash of the round at index.
+func (s *Store) checkLeafHash(index uint64, hash chain.Hash) error {
+	leaf, err := s.tree.ReadLeaf(index - 1)
+	if err == nil && leaf != chain.HashHistoryLeaf(hash, false) && leaf != chain.HashHistoryLeaf(hash, true) {
+		err = fmt.Errorf("header %s: %w", hash, errOtherBranch)
 	}
-	if hash := header.Hash(); leaf != chain.HashHistoryLeaf(hash, false) && leaf != chain.HashHistoryLeaf(hash, true) {
-		return fmt.Errorf("round %d with hash %s: %w", header.Round, hash, errOtherBranch)
-	}
-	return nil
+	return err
 }

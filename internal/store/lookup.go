@@ -44,10 +44,19 @@ func (s *Store) WaitForHeight(ctx context.Context, height uint64) error {
 
 // RoundAtHeight returns the round at an even height, or ErrNotPublished, ErrPruned, ErrMissing or ErrDamaged.
 func (s *Store) RoundAtHeight(height uint64) (*chain.Round, error) {
+	return s.readAtHeight(height, wholeRecord)
+}
+
+// HeaderAtHeight is RoundAtHeight, except that the round may lack its results. It is much faster for an old round.
+func (s *Store) HeaderAtHeight(height uint64) (*chain.Round, error) {
+	return s.readAtHeight(height, headerPart)
+}
+
+func (s *Store) readAtHeight(height uint64, part recordPart) (*chain.Round, error) {
 	if height == 0 || height%2 != 0 {
 		return nil, fmt.Errorf("round at height %d: %w, rounds have positive even heights", height, ErrNotFound)
 	}
-	stored, err := s.getRecord(s.tip.Load(), height/2)
+	stored, err := s.getRecordPart(s.tip.Load(), height/2, part)
 	if err != nil {
 		return nil, err
 	}
@@ -73,8 +82,32 @@ func (s *Store) Round(number uint64) (*chain.Round, error) {
 
 // RoundAtOrAfter returns the first published round from number on, or ErrNotPublished, ErrPruned, ErrMissing or ErrDamaged.
 func (s *Store) RoundAtOrAfter(number uint64) (*chain.Round, error) {
-	current, number := s.tip.Load(), max(number, 1)
-	if number > current.header.Round {
+	current := s.tip.Load()
+	round, err := s.findRoundAtOrAfter(current, number)
+	if err != nil {
+		return nil, err
+	}
+	return s.readResults(current, round)
+}
+
+// readResults returns the whole round for the result of a search, which reads only headers.
+func (s *Store) readResults(current *tip, found *chain.Round) (*chain.Round, error) {
+	if len(found.Results) > 0 {
+		return found, nil
+	}
+	whole, err := s.getRecord(current, found.Header.Height/2)
+	if err != nil {
+		return nil, err
+	}
+	if whole.round.Header.Hash() != found.Header.Hash() {
+		return nil, fmt.Errorf("round %d: %w, the chain was truncated during the read", found.Header.Round, ErrNotPublished)
+	}
+	return whole.round, nil
+}
+
+// findRoundAtOrAfter is RoundAtOrAfter for the headerPart.
+func (s *Store) findRoundAtOrAfter(current *tip, number uint64) (*chain.Round, error) {
+	if number = max(number, 1); number > current.header.Round {
 		return nil, fmt.Errorf("round %d: %w, the newest is %d", number, ErrNotPublished, current.header.Round)
 	}
 	// Round numbers grow at least as fast as indexes, so each probe bounds the index from both
@@ -122,8 +155,11 @@ func (s *Store) RoundAtOrBeforeTime(timeMs int64) (*chain.Round, error) {
 		if position < len(current.gaps) && (isBeforeGap || stored.isEmpty()) {
 			return nil, fmt.Errorf("time %d %w", timeMs, current.gaps[position].getError())
 		}
-		if found != nil || err != nil {
-			return found, err
+		if err != nil {
+			return nil, err
+		}
+		if found != nil {
+			return s.readResults(current, found)
 		}
 	}
 	return nil, fmt.Errorf("time %d is %w", timeMs, ErrBeforeFirstRound)
@@ -135,7 +171,7 @@ func (s *Store) searchTime(current *tip, stored indexRange, timeMs int64) (*chai
 	// the scheduled round, and bisects once it has passed the time.
 	low, high := stored.First, stored.Last
 	next, step := high, uint64(1)
-	if scheduled, err := s.RoundAtOrAfter(s.options.Genesis.RoundAt(timeMs)); err == nil {
+	if scheduled, err := s.findRoundAtOrAfter(current, s.options.Genesis.RoundAt(timeMs)); err == nil {
 		next = scheduled.Header.Height / 2
 	}
 	var found *chain.Round
@@ -204,9 +240,10 @@ func (s *Store) findListingEnd(former *chain.FormerPair) (uint64, error) {
 	return handovers[0].Height / 2, nil
 }
 
+// getFirstIntactRecord reads the headerPart.
 func (s *Store) getFirstIntactRecord(current *tip, indexes []uint64) (stored *record, err error) {
 	for _, index := range indexes {
-		stored, err = s.getRecord(current, index)
+		stored, err = s.getRecordPart(current, index, headerPart)
 		if !errors.Is(err, ErrDamaged) {
 			break
 		}
@@ -214,9 +251,13 @@ func (s *Store) getFirstIntactRecord(current *tip, indexes []uint64) (stored *re
 	return stored, err
 }
 
-// getRecord is readCheckedRecord that reports damage.
 func (s *Store) getRecord(current *tip, index uint64) (*record, error) {
-	stored, err := s.readCheckedRecord(current, index)
+	return s.getRecordPart(current, index, wholeRecord)
+}
+
+// getRecordPart is readCheckedRecord that reports damage.
+func (s *Store) getRecordPart(current *tip, index uint64, part recordPart) (*record, error) {
+	stored, err := s.readCheckedRecord(current, index, part)
 	if isRecordDamage(err) {
 		s.reportDamage(index, err)
 	}
@@ -224,8 +265,8 @@ func (s *Store) getRecord(current *tip, index uint64) (*record, error) {
 }
 
 // readCheckedRecord returns the record at index only if its leaf shows that it is in the chain.
-func (s *Store) readCheckedRecord(current *tip, index uint64) (*record, error) {
-	stored, err := s.readUncheckedRecord(current, index)
+func (s *Store) readCheckedRecord(current *tip, index uint64, part recordPart) (*record, error) {
+	stored, err := s.readUncheckedRecord(current, index, part)
 	if err != nil || stored == current.record {
 		return stored, err
 	}
@@ -245,7 +286,7 @@ func (s *Store) readCheckedRecord(current *tip, index uint64) (*record, error) {
 	return stored, nil
 }
 
-func (s *Store) readUncheckedRecord(current *tip, index uint64) (*record, error) {
+func (s *Store) readUncheckedRecord(current *tip, index uint64, part recordPart) (*record, error) {
 	switch position := current.findGap(index); {
 	case index == 0 || index > current.index():
 		return nil, fmt.Errorf("round at height %d: %w, the newest has height %d", 2*index, ErrNotPublished, current.header.Height)
@@ -254,14 +295,18 @@ func (s *Store) readUncheckedRecord(current *tip, index uint64) (*record, error)
 	case index == current.index():
 		return current.record, nil
 	}
-	stored, err := s.segments.readRecord(index)
+	stored, err := s.segments.readRecordPart(index, part)
+	if leading := s.tip.Load().getLeadingGap(); err != nil && leading.contains(index) {
+		// The round was pruned during the read.
+		err = fmt.Errorf("round at height %d %w", 2*index, leading.getError())
+	}
 	if err != nil {
 		return nil, err
 	}
 	return s.applyCertificate(stored), nil
 }
 
-// findFirstRound returns the oldest stored round that satisfies isReached, which must then hold for all later rounds too.
+// findFirstRound returns the headerPart of the oldest stored round that satisfies isReached, which must then hold for all later ones.
 // The chain's oldest such round can be in or before a gap that directly precedes it. It returns ErrNotPublished if there is none.
 func (s *Store) findFirstRound(current *tip, isReached func(*chain.Header) bool) (found *chain.Round, _ error) {
 	for position := len(current.gaps); position >= 0; position-- {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,7 +63,12 @@ func TestStoreOfEveryReleaseOpensAndContinuesInFormat2(t *testing.T) {
 			t.Run(release+"/"+storeName, func(t *testing.T) {
 				t.Parallel()
 				f := newReleaseFixture(t, release, storeName)
+				f.options.spanSize, f.options.packSize = 4, 4
 				f.reopen()
+				paths := slices.Concat(f.findFiles("rounds/*"), f.findFiles("transcripts/0/*"))
+				f.compactStore()
+				require.Equal(t, paths, slices.Concat(f.findFiles("rounds/*"), f.findFiles("transcripts/0/*")),
+					"the release can still read them")
 				f.requireReleaseData(storeName)
 				if storeName == "checkpoint" {
 					_, err := f.store.LoadTip(t.Context())
@@ -77,8 +83,15 @@ func TestStoreOfEveryReleaseOpensAndContinuesInFormat2(t *testing.T) {
 				require.Equal(t, f.Tip.History, loaded.History)
 
 				f.IsFormat1 = false
-				f.appendRounds(chaintest.Options{}, chaintest.Options{})
+				f.appendRounds(make([]chaintest.Options, 4)...)
+				f.compactStore()
+				f.requireFiles("rounds/*.archive", "1-000000000004.archive", "5-000000000008.archive")
+				require.NoFileExists(t, f.store.getTranscriptPath(9))
 				f.reopen()
+				f.requireLastPriced("T1-USD", 12, 2)
+				transcript, err := f.store.Transcript(9)
+				require.NoError(t, err)
+				require.Equal(t, f.transcripts[5].Encode(), transcript.Encode())
 				require.NoError(t, f.store.FindDamage(t.Context()))
 				require.Empty(t, f.store.ListGaps())
 				f.requireAllRounds()
@@ -112,4 +125,30 @@ func TestCrashAtEveryWriteOfTheMigrationLosesNothing(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Release 0fe89c5 could store such rounds in a repair.
+func TestDamagedRoundOfFormat1HidesOnlyEarlierRoundsThatALinkContradicts(t *testing.T) {
+	t.Parallel()
+	f, branch := newFormat1Fixture(t), newFormat1Fixture(t)
+	f.appendRounds(make([]chaintest.Options, 8)...)
+	for range 2 {
+		round := branch.buildRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
+		forged, err := f.store.newRecord(nil, round)
+		require.NoError(t, err)
+		require.NoError(t, f.store.segments.writeRecords([]*record{forged}))
+	}
+	f.damageRound(6)
+	f.openWithoutFiles(historyTreeName, "manifest.*")
+	f.requireNoWrongAnswer()
+	_, err := f.store.Round(4)
+	require.NoError(t, err)
+	_, err = f.store.LoadTip(t.Context())
+	require.ErrorIs(t, err, ErrHistoryMissing)
+
+	f.restore()
+	f.requireAllRounds()
+	loaded, err := f.store.LoadTip(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, f.Tip.History, loaded.History)
 }

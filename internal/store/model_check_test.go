@@ -30,6 +30,7 @@ func (m *model) checkStore(store *Store, state modelState, isExact bool) {
 	c.checkLists()
 	c.checkHistory()
 	c.checkTip()
+	c.checkSeries()
 }
 
 // isRefused reports whether err admits missing data. It fails for such an error from a complete store.
@@ -209,6 +210,7 @@ func (c storeChecker) checkHistory() {
 		return
 	}
 	_, missingEnd := c.store.FindMissingHistory()
+	require.True(c.t, missingEnd == 0 || !c.isScripted, "leaves before %d are missing", missingEnd)
 	for index := range newest.HistorySize() {
 		proof, err := c.store.ProveHistory(newest.HistorySize(), index)
 		if missingEnd == 0 || !c.isRefused(err) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +18,8 @@ import (
 )
 
 var modelSeedCount = flag.Int("model-seeds", 6, "number of random histories in each test of the model")
+
+const modelSpanSize = 6
 
 // modelPairs are the pairs that the committees of the model choose from.
 var modelPairs = chaintest.NewPairs(4)
@@ -31,6 +34,8 @@ type model struct {
 	expected            modelState
 	// recorder is nil unless every operation is checked with crashes.
 	recorder *disktest.Recorder
+	// isScripted keeps the run from continuing with an image. Such a run skips no round, so no leaf may ever be missing.
+	isScripted bool
 }
 
 // modelState is the content of a store.
@@ -58,6 +63,27 @@ func TestCrashAtEveryWriteLosesNoRoundAndGivesNoWrongAnswer(t *testing.T) {
 	runModels(t, 40, true)
 }
 
+// Few random runs reach these two operations.
+func TestCrashWhilePruningOrTruncatingArchivesLosesNothing(t *testing.T) {
+	t.Parallel()
+	// The second seed has a retention.
+	for _, seed := range []uint64{1, 4} {
+		m := newModel(t, seed, true)
+		m.isScripted = true
+		for range 30 {
+			m.addRounds(m.buildRound(chaintest.Options{}))
+			require.NoError(t, m.store.Append(m.rounds[len(m.rounds)-1]))
+		}
+		_, err := m.recorder.TakeCrashPoints()
+		require.NoError(t, err)
+		m.compactStore()
+		require.Equal(t, seed == 4, m.store.FirstHeight() > 2)
+		require.NotEmpty(t, m.findFiles("rounds/*.archive"))
+		m.restartChain(16, 40)
+		require.True(t, m.truncateDroppedRounds())
+	}
+}
+
 func runModels(t *testing.T, stepCount int, hasCrashes bool) {
 	for seed := range uint64(*modelSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -73,15 +99,25 @@ func runModels(t *testing.T, stepCount int, hasCrashes bool) {
 }
 
 func newModel(t *testing.T, seed uint64, hasCrashes bool) *model {
-	builder := chaintest.NewBuilder(4, 2, 1_000_000)
+	// A UTC hour ends within the run.
+	const genesisTimeMs = 3_600_000 - 20_000
+	builder := chaintest.NewBuilder(4, 2, genesisTimeMs)
 	if seed%3 == 0 {
-		builder = chaintest.NewFormat1Builder(4, 2, 1_000_000)
+		builder = chaintest.NewFormat1Builder(4, 2, genesisTimeMs)
 	}
 	m := &model{
 		fixture: openFixture(t, builder), random: rand.New(rand.NewPCG(seed, 0)), restartCertificates: map[chain.Hash]chain.Certificate{},
 		expected: modelState{nil, map[uint64]*chain.Round{}, map[chain.Hash]*chain.Round{}, map[chain.Hash]*chain.Transcript{}},
 	}
 	m.options.skipSyncs()
+	m.options.packSize = 8
+	// Some runs begin with long segments, as earlier releases wrote them.
+	if seed%4 != 3 {
+		m.options.spanSize = modelSpanSize
+	}
+	if seed%5 == 4 {
+		m.options.RoundRetention = 20 * time.Second
+	}
 	m.openImage(m.directory, hasCrashes)
 	return m
 }
@@ -129,11 +165,12 @@ func (m *model) advanceNetwork() {
 	}
 }
 
-// restartNetwork drops up to four rounds of the active committee.
+// restartNetwork drops up to nine rounds of the active committee.
 func (m *model) restartNetwork() {
 	m.incarnation = max(m.incarnation+1, m.Tip.MinRound()) + m.random.Uint64N(3)
 	baseIndex := len(m.rounds)
-	for dropCount := m.random.IntN(5); dropCount > 0 && baseIndex > 0 && !m.rounds[baseIndex-1].Header.IsHandover(); dropCount-- {
+	for dropCount := m.random.IntN(4) * m.random.IntN(4); dropCount > 0 && baseIndex > 0 &&
+		!m.rounds[baseIndex-1].Header.IsHandover(); dropCount-- {
 		baseIndex--
 	}
 	certificate := m.restartChain(baseIndex, m.incarnation)
@@ -163,7 +200,7 @@ func (m *model) runRandomOperation() {
 	}
 	operations := []func() bool{
 		m.appendNextRounds, m.appendNextRounds, m.skipToNewest, m.backfillGap, m.backfillGap, m.putMissingLeaves, m.putMissingHandover,
-		m.putOwnCertificate, m.putTranscripts, m.putTranscripts, m.reopenStore, m.runMaintenance,
+		m.putOwnCertificate, m.putTranscripts, m.putTranscripts, m.reopenStore, m.runMaintenance, m.compactStore,
 	}
 	for isApplicable := false; !isApplicable; {
 		isApplicable = operations[m.random.IntN(len(operations))]()
@@ -175,6 +212,9 @@ func (m *model) apply(name string, operation func() error) bool {
 	m.t.Logf("%s at height %d", name, m.store.LatestHeight())
 	before := m.expected.clone()
 	require.NoError(m.t, operation(), name)
+	maps.DeleteFunc(m.expected.transcripts, func(_ chain.Hash, transcript *chain.Transcript) bool {
+		return m.options.RoundRetention > 0 && transcript.Seal.Round < m.store.FirstRetainedRound()
+	})
 	m.checkStore(m.store, m.expected, true)
 	if m.recorder != nil {
 		m.checkCrashes(before)
@@ -268,7 +308,15 @@ func (m *model) backfillGap() bool {
 	}
 	return m.apply(fmt.Sprint("Backfill of ", len(rounds), " from height ", rounds[0].Header.Height), func() error {
 		m.addRounds(rounds...)
-		return m.store.Backfill(rounds, slices.Collect(maps.Values(m.Committees))...)
+		err := m.store.Backfill(rounds, slices.Collect(maps.Values(m.Committees))...)
+		for _, round := range rounds {
+			// The store keeps a better certificate from before a crash or a pruning.
+			if stored, err := m.store.RoundAtHeight(round.Header.Height); err == nil &&
+				!m.expected.stored[round.Header.Height/2].IsCertified() {
+				m.expected.stored[round.Header.Height/2] = withCertificate(round, stored.Certificate)
+			}
+		}
+		return err
 	})
 }
 
@@ -320,6 +368,9 @@ func (m *model) putTranscripts() bool {
 
 func (m *model) reopenStore() bool {
 	return m.apply("Close and Open", func() error {
+		if len(m.rounds) > 4*modelSpanSize {
+			m.options.spanSize = modelSpanSize
+		}
 		m.openWithoutScrub()
 		return nil
 	})
@@ -328,7 +379,21 @@ func (m *model) reopenStore() bool {
 func (m *model) runMaintenance() bool {
 	tasks := m.store.listPeriodicTasks()
 	task := tasks[m.random.IntN(len(tasks))]
-	return m.apply(task.name, func() error { return task.run(m.t.Context()) })
+	return m.apply(task.name, func() error { return m.expectPruning(task.run(m.t.Context())) })
+}
+
+func (m *model) compactStore() bool {
+	return m.apply("Compact", func() error { return m.expectPruning(m.store.Compact(m.t.Context())) })
+}
+
+// expectPruning accepts the removal of rounds and transcripts that are past their retention. It returns err.
+func (m *model) expectPruning(err error) error {
+	for index, round := range m.expected.stored {
+		if round.Header.Round < m.store.FirstRetainedRound() && 2*index < m.store.FirstHeight() {
+			delete(m.expected.stored, index)
+		}
+	}
+	return err
 }
 
 // completeStore checks that the store's own lists of missing data lead to the whole chain.
@@ -361,7 +426,7 @@ func (m *model) checkCrashes(before modelState) {
 			recovered := openIdleStore(m.t, image, options)
 			state := m.checkRecoveredStore(recovered, before, m.expected)
 			require.NoError(m.t, recovered.Close())
-			if m.random.IntN(12*len(points)) == 0 {
+			if !m.isScripted && m.random.IntN(12*len(points)) == 0 {
 				m.t.Log("  continuing from that image")
 				m.expected = state
 				m.openImage(image, true)
@@ -384,13 +449,18 @@ func (m *model) checkRecoveredStore(recovered *Store, before, after modelState) 
 
 	state := before.clone()
 	state.branch, state.stored = longer.branch[:newestIndex], map[uint64]*chain.Round{}
-	for index, candidate := range longer.stored {
+	maps.DeleteFunc(state.transcripts, func(hash chain.Hash, _ *chain.Transcript) bool { return after.transcripts[hash] == nil })
+	candidates := maps.Clone(before.stored)
+	maps.Copy(candidates, after.stored)
+	for index, candidate := range candidates {
 		round, err := recovered.RoundAtHeight(2 * index)
 		switch previous := before.stored[index]; {
 		case err == nil && previous != nil && previous.IsCertified() == round.IsCertified():
 			state.stored[index] = previous
 		case err == nil:
 			state.stored[index] = candidate
+		case previous != nil && index <= uint64(newestIndex) && after.stored[index] == nil:
+			require.ErrorIs(m.t, err, ErrPruned)
 		case previous != nil && index <= uint64(newestIndex):
 			require.NoError(m.t, err)
 		case previous != nil && previous.IsCertified():

@@ -46,7 +46,7 @@ func (s *Store) saveOrphan(round *chain.Round) error {
 	if !round.IsCertified() {
 		return nil
 	}
-	transcript, err := readFile(s, s.getTranscriptPath(round.Header.Round), chain.DecodeTranscript)
+	transcript, err := s.readStoredTranscript(round.Header.Round)
 	if err != nil && !isIrrecoverable(err) {
 		return err
 	}

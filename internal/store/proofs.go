@@ -49,6 +49,11 @@ func (p *proofIndex) truncate(lastIndex uint64) error {
 	return err
 }
 
+// discardUpTo frees the slots of the rounds up to lastIndex.
+func (p *proofIndex) discardUpTo(lastIndex uint64) error {
+	return disk.DiscardPrefix(p.file, int64(lastIndex+1)*int64(proofSlotBytes))
+}
+
 func getProofSlotOffset(header *chain.Header) int64 {
 	return int64(header.Height/2) * int64(proofSlotBytes)
 }

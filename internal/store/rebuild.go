@@ -56,12 +56,17 @@ func (s *Store) loadTree() error {
 func (s *Store) saveProgress(context.Context) error {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
+	return s.syncTreeAndManifest()
+}
+
+// syncTreeAndManifest requires repairMutex.
+func (s *Store) syncTreeAndManifest() error {
 	current, missing := s.tip.Load(), s.missingLeaves.list()
 	if err := s.tree.Sync(); err != nil {
 		return err
 	}
 	return s.updateManifest(func(m *manifest) {
-		m.SyncedLeafCount, m.MissingLeaves = current.header.HistorySize(), missing
+		m.SyncedLeafCount, m.MissingLeaves, m.ScrubCursor = current.header.HistorySize(), missing, s.scrubCursor.Load()
 		// A later gap belongs to a concurrent JumpTo, or to rounds that a read error hides.
 		later := slices.DeleteFunc(slices.Clone(m.Gaps), func(skipped gap) bool { return skipped.Last < current.index() })
 		m.Gaps = slices.Concat(current.gaps, later)
@@ -121,7 +126,7 @@ func (s *Store) deriveLeaves(run indexRange) (uint64, error) {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
 	current := s.tip.Load()
-	child, err := s.getRecord(current, run.Last+1)
+	child, err := s.getRecordPart(current, run.Last+1, headerPart)
 	if err == nil && child != current.record {
 		err = s.checkLeaf(&child.round.Header)
 	}
@@ -130,7 +135,8 @@ func (s *Store) deriveLeaves(run indexRange) (uint64, error) {
 	}
 	leaves := []chain.Hash{child.round.Header.ParentLeaf()}
 	parents := indexRange{max(run.First+1, run.Last-min(run.Last, treeBatchSize-2)), run.Last}
-	for parent, err := range iterateBackward(parents, s.segments.readRecord) {
+	readHeader := func(index uint64) (*record, error) { return s.segments.readRecordPart(index, headerPart) }
+	for parent, err := range iterateBackward(parents, readHeader) {
 		if err != nil || parent.round.Header.Hash() != child.round.Header.PreviousHash {
 			break
 		}

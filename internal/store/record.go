@@ -25,6 +25,15 @@ type record struct {
 	lastPriced []uint64
 }
 
+// recordPart says how much of a record a read needs.
+type recordPart int
+
+const (
+	wholeRecord recordPart = iota
+	// headerPart allows a record without results, which costs a hundredth in an archive.
+	headerPart
+)
+
 func (r *record) index() uint64 { return r.round.Header.Height / 2 }
 
 // newRecord derives the record of round from that of its parent, which is nil for the first stored round.
@@ -83,10 +92,9 @@ func (s *Store) getResultCommittee(round *chain.Round) (*chain.Committee, error)
 	return committee, err
 }
 
-// encode returns one frame. A result without a price has no counted weight, so that field carries
-// lastPriced, and all records of one committee have the same size.
+// encode returns one frame, whose size is the same for all records of one committee.
 func (r *record) encode() []byte {
-	stored := *r.round
+	stored := r.pack()
 	if stored.Header.FormatVersion != chain.Format1 {
 		// The padding leaves room for the certificate of a restart, and for the longest frontier below the next power of two.
 		paddingSize := hashBytes * (max(minFrontierCapacity, bits.Len64(stored.Header.HistorySize())) - len(stored.Frontier))
@@ -95,13 +103,22 @@ func (r *record) encode() []byte {
 		}
 		return append(disk.AppendFrame(nil, stored.Encode()), make([]byte, max(0, paddingSize))...)
 	}
+	return disk.AppendFrame(nil, stored.Encode())
+}
+
+// pack returns the round as it is stored. A result of format 1 without a price has no counted weight, so that field carries lastPriced.
+func (r *record) pack() *chain.Round {
+	if r.round.Header.FormatVersion != chain.Format1 {
+		return r.round
+	}
+	stored := *r.round
 	stored.Results = slices.Clone(stored.Results)
 	for pair := range stored.Results {
 		if !stored.Results[pair].IsPriced() {
 			stored.Results[pair].CountedWeight = r.lastPriced[pair]
 		}
 	}
-	return disk.AppendFrame(nil, stored.Encode())
+	return &stored
 }
 
 func decodeRecord(frame []byte, index uint64) (*record, error) {
@@ -116,6 +133,11 @@ func decodeRecord(frame []byte, index uint64) (*record, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
+	return unpackRecord(round, index)
+}
+
+// unpackRecord is the inverse of pack. It modifies round.
+func unpackRecord(round *chain.Round, index uint64) (*record, error) {
 	if round.Header.Height != 2*index {
 		return nil, fmt.Errorf("%w: record has height %d", ErrDamaged, round.Header.Height)
 	}

@@ -23,7 +23,7 @@ func (s *Store) findNewestCertified(current *tip) *chain.Round {
 		if child.round.IsCertified() {
 			return child.round
 		}
-		parent, err := s.readUncheckedRecord(current, child.index()-1)
+		parent, err := s.readUncheckedRecord(current, child.index()-1, wholeRecord)
 		if err != nil || parent.round.Header.Hash() != child.round.Header.PreviousHash {
 			break
 		}
@@ -95,20 +95,30 @@ func (s *Store) PutCertificate(header *chain.Header, certificate *chain.Certific
 	case !isBetterCertificate(certificate, &stored.Certificate):
 		return nil
 	}
+	if err := s.saveCertificate(header, certificate); err != nil {
+		return err
+	}
+	s.publishRevision(*s.tip.Load())
+	return nil
+}
+
+// saveCertificate verifies certificate, and adds it to the manifest unless that has a better one.
+func (s *Store) saveCertificate(header *chain.Header, certificate *chain.Certificate) error {
 	committee, err := s.Committee(header.CommitteeHash)
 	if err == nil {
 		err = header.VerifyLink(s.segments.networkID, committee, certificate)
 	}
 	if err == nil {
 		err = s.updateManifest(func(m *manifest) {
-			m.Certificates = maps.Collect(maps.All(m.Certificates))
-			m.Certificates[header.Hash()] = *certificate
+			if known, isKnown := m.Certificates[header.Hash()]; !isKnown || isBetterCertificate(certificate, &known) {
+				m.Certificates = maps.Collect(maps.All(m.Certificates))
+				m.Certificates[header.Hash()] = *certificate
+			}
 		})
 	}
 	if err != nil {
 		return fmt.Errorf("store the certificate of round %d: %w", header.Round, err)
 	}
-	s.publishRevision(*s.tip.Load())
 	return nil
 }
 
@@ -154,6 +164,9 @@ func (s *Store) truncateChain(current *tip, baseIndex uint64) (err error) {
 	next.gaps = slices.DeleteFunc(slices.Clone(current.gaps), func(skipped gap) bool { return skipped.First > baseIndex })
 	err = s.segments.visitRecordsAfter(baseIndex, func(removed *record) error { return s.saveOrphan(s.applyCertificate(removed).round) })
 	if err == nil {
+		err = s.segments.extractArchivePrefix(baseIndex)
+	}
+	if err == nil {
 		err = s.removeHandoversAfter(next.header.Height)
 	}
 	if err != nil {
@@ -179,7 +192,7 @@ func (s *Store) ListRestarts(afterRound uint64, limit int) (headers []chain.Cert
 		first, err := s.findFirstRound(current, func(header *chain.Header) bool { return header.Incarnation > afterRound })
 		// The parent shows that no earlier restart qualifies, unless its round number does.
 		if err == nil && first.Header.PreviousRound > afterRound {
-			_, err = s.getRecord(current, first.Header.Height/2-1)
+			_, err = s.getRecordPart(current, first.Header.Height/2-1, headerPart)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the first restart after round %d: %w", afterRound, err)

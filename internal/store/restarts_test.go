@@ -214,3 +214,19 @@ func TestReadsDuringTruncationsAreNeverSkipped(t *testing.T) {
 	f.requireAllRounds()
 	require.Empty(t, f.store.ListGaps())
 }
+
+func TestTruncationRemovesTheHandoversOfItsGaps(t *testing.T) {
+	t.Parallel()
+	f := newHandoverFixture(t)
+	successor := f.Tip.Committee
+	f.directory = t.TempDir()
+	f.reopen()
+	require.NoError(t, f.store.Append(f.rounds[0]))
+	f.jumpToNewest()
+	require.NoError(t, f.store.PutHandover(new(chain.NewCertifiedHeader(f.rounds[2])), f.Tip.Genesis.Committee, successor))
+	require.ErrorIs(t, f.store.Truncate(4), ErrMissing)
+	require.NoError(t, f.store.Truncate(2))
+	f.reopen()
+	require.Empty(t, f.store.ListHandoversBefore(successor.Hash()))
+	f.requireOrphans(f.rounds[5])
+}

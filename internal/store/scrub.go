@@ -1,12 +1,15 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/store/archive"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
@@ -15,56 +18,164 @@ const (
 	scrubInterval = 24 * time.Hour
 	// The scrub reads in bursts, because frequent wake-ups would cost more CPU than the checksums.
 	scrubBurstBytes = 4 << 20
-	scrubPause      = 16 * time.Second
-	// minScrubReadBytes is the least that one read counts for.
+	maxScrubPause   = 16 * time.Second
+	// maxScrubPauseSum bounds the pauses of one pass, so that a pass and the interval take under a week at any size.
+	maxScrubPauseSum = 4 * 24 * time.Hour
+	// minScrubReadBytes is the least that the read of an uncompressed round counts for.
 	minScrubReadBytes = 4096
 )
 
-// scrubHistory reads all rounds with their committees, and then all transcripts, so that damage is
-// found before a client asks.
+// scrubPass reads the history, newest first, so that damage is found before a client asks.
+type scrubPass struct {
+	*Store
+	ctx context.Context
+	// isBackground adds the transcripts, and makes the pass resume an interrupted one.
+	isBackground bool
+	pause        time.Duration
+	byteCount    int64
+	// child is the round that was checked last.
+	child           *chain.Round
+	committeeErrors map[chain.Hash]error
+}
+
 func (s *Store) scrubHistory(ctx context.Context) error {
-	if err := s.checkRounds(ctx, scrubPause); err != nil {
-		return err
-	}
-	return s.scrubRounds(ctx, scrubPause, func(round *chain.Round) int {
-		transcript, err := s.readTranscript(&round.Header)
-		if err != nil || len(transcript.Reveals) == 0 {
-			return 0
-		}
-		return 4 * len(transcript.Reveals) * len(transcript.Reveals[0].Prices)
-	})
+	usage, err := ReadUsage(s.directory)
+	pass := scrubPass{Store: s, ctx: ctx, isBackground: true, pause: computeScrubPause(usage.RoundBytes + usage.TranscriptBytes)}
+	return errors.Join(err, pass.checkHistory())
+}
+
+func computeScrubPause(totalBytes int64) time.Duration {
+	return min(maxScrubPause, maxScrubPauseSum/time.Duration(totalBytes/scrubBurstBytes+1))
 }
 
 // FindDamage reads all rounds and committees without a pause, and updates DamagedHeights.
-func (s *Store) FindDamage(ctx context.Context) error { return s.checkRounds(ctx, 0) }
+func (s *Store) FindDamage(ctx context.Context) error {
+	return (&scrubPass{Store: s, ctx: ctx}).checkHistory()
+}
 
-func (s *Store) checkRounds(ctx context.Context, pause time.Duration) error {
-	if err := s.repairTree(ctx); err != nil {
+func (p *scrubPass) checkHistory() error {
+	if err := p.repairTree(p.ctx); err != nil {
 		return err
 	}
-	var child *chain.Round
-	committeeErrors := map[chain.Hash]error{s.options.Genesis.Committee.Hash(): nil}
-	err := s.scrubRounds(ctx, pause, func(round *chain.Round) int {
-		hashes := ListCommitteeHashes(&round.Header)
-		for _, hash := range hashes {
-			if _, isChecked := committeeErrors[hash]; !isChecked {
-				_, committeeErrors[hash] = s.loadCommittee(hash)
-			}
-		}
-		s.reportLostCommittees(child, hashes, committeeErrors)
-		child = round
-		return 0
-	})
-	if err == nil && child != nil {
-		s.reportLostCommittees(child, nil, committeeErrors)
+	p.committeeErrors = map[chain.Hash]error{p.options.Genesis.Committee.Hash(): nil}
+	var cursor uint64
+	if p.isBackground {
+		cursor = p.scrubCursor.Load()
 	}
-	return errors.Join(err, s.repairManifest())
+	var checkedSpan indexRange
+	for index := p.tip.Load().index(); index > 0 && p.ctx.Err() == nil; index-- {
+		current := p.tip.Load()
+		span, isArchived := p.segments.findArchive(index)
+		var err error
+		switch position := current.findGap(index); {
+		case position >= 0:
+			index = current.gaps[position].First
+			continue
+		case isArchived && cursor != 0 && span.First > cursor:
+			index = span.First
+			continue
+		case !isArchived:
+			source, _ := p.segments.findSegment(index)
+			p.countBytes(max(source.recordSize, minScrubReadBytes))
+		case span != checkedSpan:
+			checkedSpan, err = span, p.checkArchive(current, span)
+		}
+		if err = cmp.Or(err, p.checkRound(current, index)); err != nil {
+			return err
+		}
+	}
+	if p.ctx.Err() != nil {
+		return p.ctx.Err()
+	}
+	if p.reportLostCommittees(p.child, nil, p.committeeErrors); p.isBackground {
+		p.scrubCursor.Store(0)
+	}
+	return p.repairManifest()
+}
+
+// countBytes pauses after each scrubBurstBytes.
+func (p *scrubPass) countBytes(byteCount int64) {
+	for p.byteCount += byteCount; p.byteCount >= scrubBurstBytes; p.byteCount -= scrubBurstBytes {
+		ctxtime.Sleep(p.ctx, p.pause)
+	}
+}
+
+// checkArchive verifies every checksum of an archive. It decodes no result, which its writer has done.
+func (p *scrubPass) checkArchive(current *tip, span indexRange) error {
+	if p.isBackground {
+		p.scrubCursor.Store(span.Last)
+	}
+	p.segments.caches.purge()
+	return ignoreAbsence(p.segments.useArchive(span, func(file archiveFile, directory *archive.RoundDirectory) error {
+		p.checkArchiveFrames(current, span, file, directory)
+		return nil
+	}))
+}
+
+func (p *scrubPass) checkArchiveFrames(current *tip, span indexRange, file archiveFile, directory *archive.RoundDirectory) {
+	metadataErr := file.CheckDirectoryCopies()
+	for _, term := range directory.Terms {
+		byteCount, err := file.CheckTerm(term)
+		metadataErr = cmp.Or(metadataErr, err)
+		p.countBytes(byteCount)
+	}
+	if metadataErr != nil && p.staleArchives.add(span.First) {
+		p.options.Logger.Warn("rewriting a damaged archive", "file", getArchiveName(span), "error", metadataErr)
+	}
+	for _, block := range directory.Blocks {
+		byteCount, err := file.CheckBlock(block)
+		if err != nil {
+			p.segments.caches.purge()
+		}
+		for index := block.FirstIndex; err != nil && index <= block.LastIndex(); index++ {
+			_, _ = p.getRecord(current, index) // It reports the damage, unless a segment has repaired it.
+		}
+		if p.countBytes(byteCount); p.ctx.Err() != nil {
+			break
+		}
+	}
+}
+
+func (p *scrubPass) checkRound(current *tip, index uint64) error {
+	stored, err := p.getRecordPart(current, index, headerPart)
+	if errors.Is(err, errOtherBranch) {
+		err = p.reportOtherBranch(current, index)
+	}
+	if stored == nil {
+		return ignoreAbsence(err)
+	}
+	hashes := ListCommitteeHashes(&stored.round.Header)
+	for _, hash := range hashes {
+		if _, isChecked := p.committeeErrors[hash]; !isChecked {
+			_, p.committeeErrors[hash] = p.loadCommittee(hash)
+		}
+	}
+	p.reportLostCommittees(p.child, hashes, p.committeeErrors)
+	if p.child = stored.round; p.isBackground && stored.round.Header.Round >= p.FirstRetainedRound() {
+		p.checkTranscriptFiles(current, &stored.round.Header)
+	}
+	return nil
+}
+
+// checkTranscriptFiles leaves the report of damage to readTranscript.
+func (p *scrubPass) checkTranscriptFiles(current *tip, header *chain.Header) {
+	if info, err := os.Stat(p.getTranscriptPath(header.Round)); err == nil {
+		_, _ = p.readTranscript(header)
+		p.countBytes(info.Size())
+	}
+	byteCount, lostNumbers := p.checkPackedTranscript(header.Round)
+	for _, number := range lostNumbers {
+		if round, err := p.findRoundAtOrAfter(current, number); err == nil && round.Header.Round == number {
+			_, _ = p.readTranscript(&round.Header)
+		}
+	}
+	p.countBytes(byteCount)
 }
 
 // reportOtherBranch calls saveOtherBranch for the intact record at index that its leaf contradicts, if its child is in the chain.
 func (s *Store) reportOtherBranch(current *tip, index uint64) error {
-	stored, err := s.readUncheckedRecord(current, index)
-	child, childErr := s.readCheckedRecord(current, index+1)
+	stored, err := s.readUncheckedRecord(current, index, wholeRecord)
+	child, childErr := s.readCheckedRecord(current, index+1, headerPart)
 	if err := errors.Join(err, childErr); err != nil {
 		return err
 	}
@@ -101,32 +212,4 @@ func (s *Store) reportLostCommittees(round *chain.Round, parentHashes []chain.Ha
 			s.reportDamage(round.Header.Height/2, err)
 		}
 	}
-}
-
-// scrubRounds visits the intact rounds, newest first. visit returns the number of bytes that it read.
-func (s *Store) scrubRounds(ctx context.Context, pause time.Duration, visit func(*chain.Round) int) error {
-	current, byteCount := s.tip.Load(), 0
-	for index := current.header.Height / 2; index > 0 && ctx.Err() == nil; index-- {
-		current = s.tip.Load()
-		if position := current.findGap(index); position >= 0 {
-			index = current.gaps[position].First
-			continue
-		}
-		stored, err := s.getRecord(current, index)
-		if errors.Is(err, errOtherBranch) {
-			err = s.reportOtherBranch(current, index)
-		}
-		if stored != nil {
-			byteCount += visit(stored.round)
-		} else if ignoreAbsence(err) != nil {
-			return err
-		}
-		source, _ := s.segments.findSegment(index)
-		byteCount += max(int(source.recordSize), minScrubReadBytes)
-		if byteCount >= scrubBurstBytes {
-			ctxtime.Sleep(ctx, pause)
-			byteCount = 0
-		}
-	}
-	return ctx.Err()
 }

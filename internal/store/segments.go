@@ -37,19 +37,22 @@ func (s segment) getName() string { return fmt.Sprintf(segmentNameFormat, s.firs
 
 func (s segment) getOffset(index uint64) int64 { return int64(index-s.firstIndex) * s.recordSize }
 
-// segmentSet is the rounds directory. Files are opened per operation, so their number is not
-// bounded by the descriptor limit.
+// segmentSet is the rounds directory, with its segments and archives. A record in a segment takes precedence, so a repair
+// needs no write to an archive. Files are opened per operation, so their number is not bounded by the descriptor limit.
 type segmentSet struct {
 	directory string
 	// networkID, unless it is zero, is required of every record.
 	networkID chain.Hash
-	readAt    func(*os.File, []byte, int64) (int, error)
+	readAt    readAtFunc
+	spanSize  uint64
+	caches    archiveCaches
 	// writeSynced and syncPath are nil in a set that only reads.
 	writeSynced func(*os.File, []byte, int64) error
 	syncPath    func(string) error
-	// createMutex serializes the writers of sorted, which is copied on write.
+	// createMutex serializes the writers of sorted and archives, which are copied on write.
 	createMutex sync.Mutex
 	sorted      atomic.Pointer[[]segment]
+	archives    atomic.Pointer[[]indexRange]
 }
 
 func openSegments(directory string) (*segmentSet, error) {
@@ -66,7 +69,8 @@ func openSegments(directory string) (*segmentSet, error) {
 			sorted = append(sorted, parsed)
 		}
 	}
-	set := &segmentSet{directory: directory, readAt: (*os.File).ReadAt}
+	set := &segmentSet{directory: directory, readAt: (*os.File).ReadAt, spanSize: defaultSpanSize, caches: newArchiveCaches()}
+	set.archives.Store(new(parseArchiveNames(entries)))
 	set.sorted.Store(&sorted)
 	return set, nil
 }
@@ -95,16 +99,26 @@ func (s *segmentSet) syncTail(source segment, span indexRange) error {
 
 // rewriteTail makes the readable records at the end of the file of newest durable. It requires the lock of the data directory.
 func (s *segmentSet) rewriteTail(newest *record) error {
-	source, _ := s.findSegment(newest.index())
-	return disk.RewriteTail(s.getPath(source), evictedTailSize)
+	if source, isFound := s.findSegment(newest.index()); isFound {
+		return disk.RewriteTail(s.getPath(source), evictedTailSize)
+	}
+	return nil
 }
 
 // getFirstIndex returns the index at which the first file starts, or 1 without a file.
 func (s *segmentSet) getFirstIndex() uint64 {
+	var firstIndexes []uint64
 	if sorted := *s.sorted.Load(); len(sorted) > 0 {
-		return sorted[0].firstIndex
+		firstIndexes = append(firstIndexes, sorted[0].firstIndex)
 	}
-	return 1
+	if spans := *s.archives.Load(); len(spans) > 0 {
+		archived, _ := s.getArchivedRange(spans[0]) // A damaged archive may start with its span.
+		firstIndexes = append(firstIndexes, max(archived.First, spans[0].First))
+	}
+	if len(firstIndexes) == 0 {
+		return 1
+	}
+	return slices.Min(firstIndexes)
 }
 
 func (s *segmentSet) findSegment(index uint64) (found segment, isFound bool) {
@@ -119,8 +133,25 @@ func (s *segmentSet) findSegment(index uint64) (found segment, isFound bool) {
 // framePool removes a third of the garbage of a read. A decoded round does not alias its frame.
 var framePool = sync.Pool{New: func() any { return new([]byte) }}
 
-// readRecord returns the record at index from the last file that starts at or before it, or ErrDamaged.
+// readRecord returns the whole record at index, or ErrDamaged.
 func (s *segmentSet) readRecord(index uint64) (*record, error) {
+	return s.readRecordPart(index, wholeRecord)
+}
+
+// readRecordPart tries the archive last, because compaction lists that before it removes a segment.
+func (s *segmentSet) readRecordPart(index uint64, part recordPart) (*record, error) {
+	stored, err := s.readPlainRecord(index)
+	if span, isArchived := s.findArchive(index); isArchived && errors.Is(err, ErrDamaged) {
+		var archiveErr error
+		if stored, archiveErr = s.readArchivedRecord(span, index, part); archiveErr == nil || !errors.Is(err, syscall.EIO) {
+			err = archiveErr
+		}
+	}
+	return stored, err
+}
+
+// readPlainRecord returns the record at index from the last segment that starts at or before it, or ErrDamaged.
+func (s *segmentSet) readPlainRecord(index uint64) (*record, error) {
 	source, isFound := s.findSegment(index)
 	if !isFound {
 		return nil, fmt.Errorf("round at height %d: %w: %w", 2*index, ErrDamaged, fs.ErrNotExist)
@@ -139,14 +170,19 @@ func (s *segmentSet) readSegmentRecord(source segment, index uint64) (*record, e
 	if err == nil {
 		stored, err = decodeRecord(*frame, index)
 	}
-	if err == nil && !s.networkID.IsZero() && stored.round.Header.NetworkID != s.networkID {
-		err = fmt.Errorf("%w: %s holds rounds of network %s, the genesis file is of network %s",
-			errOtherNetwork, source.getName(), stored.round.Header.NetworkID, s.networkID)
-	}
-	if err != nil {
+	if err = cmp.Or(err, s.checkNetwork(stored, source.getName())); err != nil {
 		return nil, fmt.Errorf("round at height %d: %w", 2*index, err)
 	}
 	return stored, nil
+}
+
+// checkNetwork accepts a nil record.
+func (s *segmentSet) checkNetwork(stored *record, fileName string) error {
+	if stored == nil || s.networkID.IsZero() || stored.round.Header.NetworkID == s.networkID {
+		return nil
+	}
+	return fmt.Errorf("%w: %s holds rounds of network %s, the genesis file is of network %s",
+		errOtherNetwork, fileName, stored.round.Header.NetworkID, s.networkID)
 }
 
 func (s *segmentSet) readSegmentFrame(source segment, index uint64, frame *[]byte) error {
@@ -168,7 +204,10 @@ func (s *segmentSet) writeRecords(records []*record) error {
 	for _, stored := range records {
 		frame := stored.encode()
 		next, isFound := s.findSegment(stored.index())
-		isNew := !isFound || next.recordSize != int64(len(frame)) || next != target && s.endsBefore(next, stored.index())
+		startsSpan := s.getArchiveSpan(stored.index()).First == stored.index() && next.firstIndex != stored.index()
+		// A segment ends with its span, so that compaction can remove it. Those of earlier releases may continue.
+		isNew := !isFound || next.recordSize != int64(len(frame)) || next != target && s.endsBefore(next, stored.index()) ||
+			startsSpan && s.endsBefore(next, stored.index()+1)
 		if isNew {
 			next = segment{stored.index(), int64(len(frame))}
 		}
@@ -214,6 +253,14 @@ func (s *segmentSet) writeFrames(target segment, firstIndex uint64, frames []byt
 	return errors.Join(s.writeSynced(file, frames, target.getOffset(firstIndex)), file.Close())
 }
 
+// removeSegment durably removes source. Its caller holds repairMutex.
+func (s *segmentSet) removeSegment(source segment) error {
+	s.createMutex.Lock()
+	s.sorted.Store(new(slices.DeleteFunc(slices.Clone(*s.sorted.Load()), func(listed segment) bool { return listed == source })))
+	s.createMutex.Unlock()
+	return cmp.Or(os.RemoveAll(s.getPath(source)), s.syncPath(s.directory))
+}
+
 func (s *segmentSet) createSegment(target segment) error {
 	s.createMutex.Lock()
 	defer s.createMutex.Unlock()
@@ -238,72 +285,5 @@ func (s *segmentSet) createSegment(target segment) error {
 	sorted = append(sorted, target)
 	slices.SortStableFunc(sorted, func(a, b segment) int { return cmp.Compare(a.firstIndex, b.firstIndex) })
 	s.sorted.Store(&sorted)
-	return nil
-}
-
-// listCoveredRanges returns, for each file, the part of run from its first to its last intact record.
-func (s *segmentSet) listCoveredRanges(run indexRange) (ranges []indexRange) {
-	isIntact := func(index uint64) bool {
-		_, err := s.readRecord(index)
-		return err == nil
-	}
-	for _, source := range *s.sorted.Load() {
-		span, _ := s.getSpan(source) // A file that cannot be examined covers nothing.
-		covered := run.intersect(span)
-		for !covered.isEmpty() && !isIntact(covered.First) {
-			covered.First++
-		}
-		for !covered.isEmpty() && !isIntact(covered.Last) {
-			covered.Last--
-		}
-		if !covered.isEmpty() {
-			ranges = append(ranges, covered)
-		}
-	}
-	return ranges
-}
-
-// visitRecordsAfter visits every intact record that truncate(lastIndex) would remove, also those that another file hides.
-// It fails at an I/O error, because that record may be intact.
-func (s *segmentSet) visitRecordsAfter(lastIndex uint64, visit func(*record) error) error {
-	for _, source := range *s.sorted.Load() {
-		span, err := s.getSpan(source)
-		for index := max(span.First, lastIndex+1); err == nil && index <= span.Last; index++ {
-			var stored *record
-			if stored, err = s.readSegmentRecord(source, index); err == nil {
-				err = visit(stored)
-			} else if isIrrecoverable(err) {
-				err = nil
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// truncate durably removes the records after lastIndex. It starts with the newest file, so a crash leaves a prefix of the chain.
-func (s *segmentSet) truncate(lastIndex uint64) error {
-	s.createMutex.Lock()
-	defer s.createMutex.Unlock()
-	sorted := *s.sorted.Load()
-	for position, target := range slices.Backward(sorted) {
-		path := s.getPath(target)
-		if target.firstIndex > lastIndex {
-			s.sorted.Store(new(sorted[:position]))
-			if err := cmp.Or(os.RemoveAll(path), s.syncPath(s.directory)); err != nil {
-				return err
-			}
-			continue
-		}
-		info, err := os.Stat(path)
-		if size := target.getOffset(lastIndex + 1); err == nil && info.Size() > size {
-			err = cmp.Or(os.Truncate(path, size), s.syncPath(path))
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
 	return nil
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/store/archive"
 	"github.com/pico-markets/oracle/internal/store/disk"
 	"github.com/pico-markets/oracle/internal/store/hashtree"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
@@ -46,6 +47,8 @@ type Options struct {
 	Genesis *chain.Genesis
 	// TranscriptRetention is measured back from the newest round. 0 keeps transcripts forever.
 	TranscriptRetention time.Duration
+	// RoundRetention is measured likewise, and also limits TranscriptRetention. 0 keeps rounds forever.
+	RoundRetention time.Duration
 	// Logger receives damage reports and background errors. The default is slog.Default().
 	Logger *slog.Logger
 	// Now is the wall clock, against which retired keys expire. The default is time.Now.
@@ -56,7 +59,9 @@ type Options struct {
 	readFile     func(string) ([]byte, error)
 	syncFile     func(*os.File) error
 	writeSynced  func(*os.File, []byte, int64) error
-	readAt       func(*os.File, []byte, int64) (int, error)
+	readAt       readAtFunc
+	// Tests lower these sizes to reach compaction with few rounds.
+	spanSize, packSize uint64
 }
 
 // Store is an open data directory. It implements replica.History.
@@ -104,10 +109,17 @@ type Store struct {
 	repairMutex sync.Mutex
 	// damagedTranscripts holds the indexes of discarded transcripts.
 	damagedTranscripts rangeSet
-	// unreadableTranscripts holds the round numbers whose file gave an I/O error at its last read.
+	// unreadableTranscripts holds the round numbers whose transcript was damaged or unreadable at its last read.
 	unreadableTranscripts rangeSet
 	// hasUnreadableFiles is true if an I/O error hid a file of evidence or a handover.
 	hasUnreadableFiles atomic.Bool
+
+	// compactionMutex serializes Compact. It is taken before repairMutex.
+	compactionMutex sync.Mutex
+	packs           packSet
+	// staleArchives holds the first index of each archive whose rounds may be intact, and whose other content is damaged.
+	staleArchives rangeSet
+	scrubCursor   atomic.Uint64
 
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
@@ -155,9 +167,12 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 
 // openFiles is Open without the background tasks.
 func openFiles(dataDirectory string, options Options) (*Store, error) {
-	if options.TranscriptRetention < 0 {
-		return nil, fmt.Errorf("transcript retention is %s, expected 0 (forever) or more", options.TranscriptRetention)
+	if options.TranscriptRetention < 0 || options.RoundRetention < 0 {
+		return nil, fmt.Errorf("transcript retention is %s and round retention is %s, expected 0 (forever) or more",
+			options.TranscriptRetention, options.RoundRetention)
 	}
+	options.TranscriptRetention = options.getTranscriptRetention()
+	options.spanSize, options.packSize = cmp.Or(options.spanSize, defaultSpanSize), cmp.Or(options.packSize, defaultPackSize)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.Now == nil {
 		options.Now = time.Now
@@ -183,6 +198,8 @@ func openFiles(dataDirectory string, options Options) (*Store, error) {
 		fileLock:        flock.New(filepath.Join(dataDirectory, lockName)),
 		directoryLock:   flock.New(dataDirectory, flock.SetFlag(os.O_RDONLY)),
 	}
+	s.packs.directories = newPartCache[archive.TranscriptDirectory](cachedPackCount)
+	s.packs.transcripts = newPartCache[*chain.Transcript](cachedTranscriptCount)
 	s.handovers.byNextCommittee = map[chain.Hash]*chain.CertifiedHeader{}
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dataDirectory, err), s.releaseLocks())
@@ -225,7 +242,7 @@ func (s *Store) load() (err error) {
 	if s.segments, err = openSegments(filepath.Join(s.directory, roundsDirectoryName)); err != nil {
 		return err
 	}
-	s.segments.networkID = s.options.Genesis.NetworkID()
+	s.segments.networkID, s.segments.spanSize = s.options.Genesis.NetworkID(), s.options.spanSize
 	s.segments.readAt, s.segments.writeSynced, s.segments.syncPath = s.options.readAt, s.options.writeSynced, s.files.syncPath
 	if s.tree, err = hashtree.Open(filepath.Join(s.directory, historyTreeName)); err != nil {
 		return err
@@ -239,6 +256,7 @@ func (s *Store) load() (err error) {
 	if err := s.loadManifest(); err != nil {
 		return err
 	}
+	s.scrubCursor.Store(s.getManifest().ScrubCursor)
 	if err := s.loadTip(); err != nil {
 		return err
 	}

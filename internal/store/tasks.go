@@ -24,7 +24,7 @@ func (s *Store) listPeriodicTasks() []periodicTask {
 	return []periodicTask{
 		{"reload unreadable files", reloadInterval, s.reloadUnreadableFiles},
 		{"write unsaved forks", reloadInterval, s.writeUnsavedForks},
-		{"prune transcripts", pruneInterval, s.pruneTranscripts},
+		{"compact history", compactionInterval, s.Compact},
 		{"scrub history", scrubInterval, s.scrubHistory},
 		{"index proofs", proofIndexInterval, s.IndexProofs},
 		{"sync the history tree", progressInterval, s.saveProgress},

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,8 @@ func (s *Store) loadTip() error {
 		}
 	}
 	current := &tip{header: s.options.Genesis.Header(), replaced: make(chan struct{})}
+	// No other goroutine runs yet, so current may still change.
+	s.tip.Store(current)
 	if newest != nil {
 		current.record, current.header = s.applyCertificate(newest), &newest.round.Header
 		current.gaps = s.reconcileGaps(newest.index())
@@ -79,7 +82,6 @@ func (s *Store) loadTip() error {
 		s.manifest.current.Store(&reconciled)
 	}
 	current.droppedTail = dropped
-	s.tip.Store(current)
 	if err := s.CheckDroppedTail(); err != nil {
 		s.options.Logger.Warn("dropped the damaged tail of the round store", "height",
 			current.header.Height, "dropped_rounds", dropped.lastIndex-current.header.Height/2, "error", dropped.cause)
@@ -132,31 +134,43 @@ func (s *segmentSet) findNewestHeader(isUsable func(*chain.Header) bool) (*chain
 
 // findNewestRecord returns the newest intact record that satisfies isUsable. A store without one is empty
 // only if the cause of dropped is no I/O error.
-func (s *segmentSet) findNewestRecord(isUsable func(*chain.Header) bool) (_ *record, dropped droppedTail, _ error) {
-	endIndex := uint64(math.MaxUint64)
-	for _, source := range slices.Backward(*s.sorted.Load()) {
-		span, err := s.getSpan(source)
-		if err == nil && !span.isEmpty() {
-			err = s.syncTail(source, span)
-		}
-		if err != nil {
-			return nil, dropped, err
-		}
-		for index := min(span.Last, endIndex-1); index >= span.First; index-- {
-			stored, err := s.readRecord(index)
-			switch {
-			case err == nil && isUsable(&stored.round.Header):
-				return stored, dropped, nil
-			case err == nil:
-			case !isLost(err) || errors.Is(err, errOtherNetwork):
-				return nil, dropped, err
-			case dropped.cause == nil || errors.Is(err, syscall.EIO):
-				dropped = droppedTail{max(dropped.lastIndex, index), err}
+func (s *segmentSet) findNewestRecord(isUsable func(*chain.Header) bool) (newest *record, dropped droppedTail, err error) {
+	search := func(run indexRange) {
+		for index := run.Last; index >= run.First && err == nil && (newest == nil || index > newest.index()); index-- {
+			switch stored, readErr := s.readRecord(index); {
+			case readErr == nil && isUsable(&stored.round.Header):
+				newest = stored
+			case readErr == nil:
+			case !isLost(readErr) || errors.Is(readErr, errOtherNetwork):
+				err = readErr
+			case dropped.cause == nil || errors.Is(readErr, syscall.EIO):
+				dropped = droppedTail{max(dropped.lastIndex, index), readErr}
 			}
 		}
+	}
+	endIndex := uint64(math.MaxUint64)
+	for _, source := range slices.Backward(*s.sorted.Load()) {
+		if newest != nil || err != nil {
+			break
+		}
+		var span indexRange
+		if span, err = s.getSpan(source); err == nil && !span.isEmpty() {
+			err = s.syncTail(source, span)
+		}
+		search(span.intersect(indexRange{1, endIndex - 1}))
 		endIndex = source.firstIndex
 	}
-	return nil, dropped, nil
+	// An archive is last after a crash during Truncate, or the loss of the later files.
+	for _, span := range slices.Backward(*s.archives.Load()) {
+		if newest == nil || newest.index() < span.Last {
+			archived, _ := s.getArchivedRange(span) // search finds the error again.
+			search(cmp.Or(archived, span))
+		}
+	}
+	if err != nil {
+		return nil, dropped, err
+	}
+	return newest, dropped, nil
 }
 
 // LoadTip returns the state that the next round depends on, with its history. If the newest round has format 1,

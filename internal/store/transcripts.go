@@ -11,16 +11,14 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
-	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/store/archive"
 )
 
 const (
 	// roundsPerBucket bounds the entries of one transcript directory.
 	roundsPerBucket = 4096
-	pruneInterval   = 10 * time.Minute
 	damagedSuffix   = ".damaged"
 )
 
@@ -38,6 +36,9 @@ func (s *Store) PutTranscript(transcript *chain.Transcript) error {
 	payload := transcriptBuffers.Get().(*[]byte)
 	defer transcriptBuffers.Put(payload)
 	*payload = transcript.AppendEncoding((*payload)[:0])
+	s.packs.getFileMutex(number).Lock()
+	defer s.packs.getFileMutex(number).Unlock()
+	defer s.packs.markUnpacked(number)
 	if err := s.files.writeSyncedFile(s.getTranscriptPath(number), *payload); err != nil {
 		return fmt.Errorf("store the transcript of round %d: %w", number, err)
 	}
@@ -58,9 +59,12 @@ func (s *Store) Transcript(number uint64) (*chain.Transcript, error) {
 	return s.readTranscript(&round.Header)
 }
 
-// HasTranscript reports whether a transcript file exists for a round and is not known to be unreadable. It does not read it.
+// HasTranscript reports whether the transcript of a round is stored and is not known to be unreadable. It does not read it.
 func (s *Store) HasTranscript(number uint64) bool {
 	_, err := os.Stat(s.getTranscriptPath(number))
+	if err != nil {
+		err = s.usePackEntry(number, func(archiveFile, archive.TranscriptDirectory, int) error { return nil })
+	}
 	return err == nil && !s.unreadableTranscripts.contains(number)
 }
 
@@ -77,18 +81,26 @@ func (s *Store) TakeDamagedTranscripts() (heights []uint64) {
 
 // FirstRetainedRound returns the lowest round number whose transcript is not pruned.
 func (s *Store) FirstRetainedRound() uint64 {
-	if s.options.TranscriptRetention == 0 {
-		return 0
+	return s.findFirstRetainedRound(s.options.TranscriptRetention)
+}
+
+// readStoredTranscript returns the unchecked transcript of a round number, or ErrNotFound or ErrDamaged.
+// It tries the pack last, because compaction writes that before it removes the file.
+func (s *Store) readStoredTranscript(number uint64) (*chain.Transcript, error) {
+	transcript, err := readFile(s, s.getTranscriptPath(number), chain.DecodeTranscript)
+	if isLost(err) {
+		if packed, packErr := s.readPackedTranscript(number); packErr == nil || errors.Is(err, ErrNotFound) {
+			return packed, packErr
+		}
 	}
-	latest := s.LatestHeader().Round
-	return latest - min(latest, uint64(s.options.TranscriptRetention/s.options.Genesis.Period()))
+	return transcript, err
 }
 
 // readTranscript renames a damaged file, which keeps its bytes and lets a gateway fetch it again.
 // An unreadable file keeps its name, because it may be intact.
 func (s *Store) readTranscript(header *chain.Header) (*chain.Transcript, error) {
 	path := s.getTranscriptPath(header.Round)
-	transcript, err := readFile(s, path, chain.DecodeTranscript)
+	transcript, err := s.readStoredTranscript(header.Round)
 	if errors.Is(err, ErrNotFound) {
 		// Release 4f00945 also renamed intact files, after an I/O error.
 		renamed, readErr := readFile(s, path+damagedSuffix, chain.DecodeTranscript)
@@ -99,26 +111,24 @@ func (s *Store) readTranscript(header *chain.Header) (*chain.Transcript, error) 
 	if err == nil {
 		err = checkTranscript(transcript, header)
 	}
-	if errors.Is(err, ErrDamaged) {
-		defer s.damageFound.Notify()
-		defer s.damagedTranscripts.add(header.Height / 2)
-	}
-	switch {
-	case err == nil:
+	if err == nil {
 		s.unreadableTranscripts.remove(header.Round)
-	case errors.Is(err, syscall.EIO):
-		if s.unreadableTranscripts.add(header.Round) {
-			s.options.Logger.Warn("cannot read a transcript", "round", header.Round, "error", err)
+		return transcript, nil
+	}
+	if errors.Is(err, ErrDamaged) {
+		if isIrrecoverable(err) {
+			_ = os.Rename(path, path+damagedSuffix) // A packed transcript has no file.
 		}
-	case errors.Is(err, ErrDamaged):
-		s.options.Logger.Warn("found a damaged transcript", "round", header.Round, "error",
-			errors.Join(err, os.Rename(path, path+damagedSuffix)))
+		if s.unreadableTranscripts.add(header.Round) {
+			s.options.Logger.Warn("found a damaged or unreadable transcript", "round", header.Round, "error", err)
+		}
+		s.damagedTranscripts.add(header.Height / 2)
+		s.damageFound.Notify()
+	}
+	if isIrrecoverable(err) {
 		err = ErrNotFound
 	}
-	if err != nil {
-		return nil, fmt.Errorf("transcript of round %d: %w", header.Round, err)
-	}
-	return transcript, nil
+	return nil, fmt.Errorf("transcript of round %d: %w", header.Round, err)
 }
 
 // checkTranscript detects the transcript of another block with the number of header, which a restart has dropped.
@@ -138,7 +148,7 @@ func (s *Store) getTranscriptPath(number uint64) string {
 		strconv.FormatUint(number, 10))
 }
 
-// pruneTranscripts relies on buckets and files being named after their lowest round.
+// pruneTranscripts relies on buckets, packs and files being named after their lowest round.
 func (s *Store) pruneTranscripts(ctx context.Context) error {
 	firstRetained, root := s.FirstRetainedRound(), filepath.Join(s.directory, transcriptsDirectoryName)
 	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
@@ -146,7 +156,11 @@ func (s *Store) pruneTranscripts(ctx context.Context) error {
 		if err != nil || path == root {
 			return err
 		}
-		number, parseErr := strconv.ParseUint(strings.TrimSuffix(entry.Name(), damagedSuffix), 10, 64)
+		name, isPack := strings.CutSuffix(strings.TrimSuffix(entry.Name(), damagedSuffix), packSuffix)
+		number, parseErr := strconv.ParseUint(name, 10, 64)
+		if isPack {
+			number += s.options.packSize - 1
+		}
 		isExpired := parseErr == nil && number < firstRetained
 		switch {
 		case isExpired && !entry.IsDir():
