@@ -122,12 +122,20 @@ groups:
           summary: Stored rounds are corrupt, and no peer has supplied them yet. Check the disk.
 
       - alert: OracleDiskSpaceLow
-        # A gateway writes 0.6 GB a day.
+        # At 4,000 pairs and 1 s, 2 GB can await compression.
         expr: oracle_disk_free_bytes < 5 * 2^30
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Less than 5 GiB is free in the data directory. The node exits when a write fails. Add space, or lower storage.reveal_retention.
+
+      - alert: OracleDiskFillingUp
+        # Compaction frees space in steps, so the trend needs hours. The second condition skips a node that started within them.
+        expr: predict_linear(oracle_disk_free_bytes[6h], 7 * 86400) < 0 and oracle_disk_free_bytes offset 6h
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: At the growth of the last 6 hours, the disk is full within 7 days. Run oracle doctor, then add space, or lower storage.reveal_retention or storage.round_retention.
 
       - alert: OracleOpenFilesHigh
         expr: process_open_fds{job="oracle"} / process_max_fds > 0.8

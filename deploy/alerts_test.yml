@@ -131,3 +131,14 @@ tests:
         eval_time: 4m
         exp_samples:
           - {labels: '{pair="BTC-USD"}', value: 1}
+  # "good" has a sawtooth of 1 GB and lasts 40 days, "bad" lasts 4 days, and "new" has just filled its uncompressed files.
+  - interval: 5m
+    input_series:
+      - {series: 'oracle_disk_free_bytes{instance="good"}', values: 100e9-5e7x20 99.8e9-5e7x20 99.6e9-5e7x20 99.4e9-5e7x20 99.2e9-5e7x20}
+      - {series: 'oracle_disk_free_bytes{instance="bad"}', values: 120e9-1e8x100}
+      - {series: 'oracle_disk_free_bytes{instance="new"}', values: _x75 100e9 98e9x24}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 8h
+        exp_samples:
+          - {labels: '{alertname="OracleDiskFillingUp", instance="bad"}', value: 1}

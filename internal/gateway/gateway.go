@@ -88,9 +88,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if g.logger == nil {
 		g.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: h.Config.LogLevel.Level}))
 	}
-	g.store, err = store.Open(h.DataDirectory, store.Options{
-		Genesis: h.Genesis, TranscriptRetention: h.Config.Storage.RevealRetention.Duration, Logger: g.logger, Now: g.now,
-	})
+	g.store, err = store.Open(h.DataDirectory, h.NewStoreOptions(g.logger, g.now))
 	if err != nil {
 		return err
 	}

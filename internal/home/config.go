@@ -115,10 +115,14 @@ type MetricsConfig struct {
 	Listen string `toml:"listen" comment:"Prometheus metrics, at /metrics."`
 }
 
+// minRoundRetention rejects a mistaken unit, because pruned rounds do not come back.
+const minRoundRetention = time.Hour
+
 // StorageConfig configures the data directory.
 type StorageConfig struct {
 	DataDirectory   string            `toml:"data_directory" comment:"All state, and no key. A relative path starts at the home."`
 	RevealRetention tomlfile.Duration `toml:"reveal_retention" comment:"How long to keep what audits need; \"0s\" is forever."`
+	RoundRetention  tomlfile.Duration `toml:"round_retention" comment:"How long to keep prices; \"0s\" is forever. Hashes stay."`
 }
 
 // NewConfig returns the defaults of role. A validator also needs Peer.AdvertisedAddress, and a
@@ -241,6 +245,9 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("api.requests_per_second is %d, expected 0 or more", c.API.RequestsPerSecond)
 	case c.Storage.RevealRetention.Duration < 0:
 		return fmt.Errorf("storage.reveal_retention is %s, expected 0s or more", c.Storage.RevealRetention)
+	case c.Storage.RoundRetention.Duration != 0 && c.Storage.RoundRetention.Duration < minRoundRetention:
+		return fmt.Errorf("storage.round_retention is %s, expected 0s (forever), or %s or more", c.Storage.RoundRetention,
+			minRoundRetention)
 	}
 	validateRole := c.validateValidator
 	if c.Role == RoleGateway {

@@ -12,11 +12,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/home/membership"
+	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
@@ -41,6 +44,15 @@ type Home struct {
 	Key *chain.PrivateKey
 	// Seeds are the verified addresses of the records that Config.Peer.Seeds names.
 	Seeds []chain.AddressRecord
+}
+
+// NewStoreOptions returns the options of the node's store. logger and now may be nil.
+func (h *Home) NewStoreOptions(logger *slog.Logger, now func() time.Time) store.Options {
+	storage := &h.Config.Storage
+	return store.Options{
+		Genesis: h.Genesis, TranscriptRetention: storage.RevealRetention.Duration, RoundRetention: storage.RoundRetention.Duration,
+		Logger: logger, Now: now,
+	}
 }
 
 // Load reads the configuration, the genesis and a validator's key.

@@ -126,6 +126,7 @@ func TestReadConfigNamesTheInvalidKey(t *testing.T) {
 		minimalConfig + "[api]\nlisten = '127.0.0.1:7402'":            "expected separate listeners",
 		minimalConfig + "[gateway]\nupstreams = ['http://a']":         "gateway.upstreams is set",
 		minimalConfig + "[storage]\ndata_directory = ''":              "storage.data_directory",
+		minimalConfig + "[storage]\nround_retention = '6m'":           "storage.round_retention is 6m",
 		minimalConfig + "[storage]\nreveal_retention = '-1h'":         "storage.reveal_retention is -1h",
 		minimalConfig + "[api]\nmax_connections = 10":                 "less than api.max_connections (10)",
 		minimalConfig + "[feed]\nmin_sources = 2":                     "feed.min_sources is 2",

@@ -38,9 +38,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	options.applyDefaults(h)
 	startGCTuning()
 	// The store's lock covers the log, the address file and the admin socket, so it comes first.
-	rounds, err := store.Open(h.DataDirectory, store.Options{
-		Genesis: h.Genesis, TranscriptRetention: h.Config.Storage.RevealRetention.Duration, Logger: options.Logger, Now: options.Now,
-	})
+	rounds, err := store.Open(h.DataDirectory, h.NewStoreOptions(options.Logger, options.Now))
 	if err != nil {
 		return err
 	}

@@ -11,16 +11,18 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/store"
 )
 
 const (
 	syncProbeCount   = 5
 	diskProbeTimeout = 20 * time.Second
 	// slowSync would add a noticeable share to the price age: a round has several synced writes in series.
-	slowSync          = 20 * time.Millisecond
-	minFreeBytes      = 256 << 20
-	advisedFreeBytes  = 10 << 30
-	largestGoodOffset = time.Second
+	slowSync            = 20 * time.Millisecond
+	minFreeBytes        = 256 << 20
+	advisedFreeBytes    = 10 << 30
+	advisedDiskLifetime = 30 * 24 * time.Hour
+	largestGoodOffset   = time.Second
 )
 
 func (e *examination) checkDisk(context.Context) Finding {
@@ -42,19 +44,42 @@ func (e *examination) checkDisk(context.Context) Finding {
 	freeBytes := filesystem.Bavail * uint64(filesystem.Bsize)
 	severity := SeverityOK
 	advice := ""
+	forecast, isFullSoon := e.forecastDiskUse(freeBytes)
 	switch {
 	case freeBytes < minFreeBytes:
 		severity = SeverityFailure
 		advice = "; the node stops when a write fails"
-	case freeBytes < advisedFreeBytes:
+	case isFullSoon || freeBytes < advisedFreeBytes:
 		severity = SeverityWarning
-		advice = "; history grows without bound"
+		advice = "; add space, or lower storage.reveal_retention or storage.round_retention"
 	case latency > slowSync:
 		severity = SeverityWarning
 		advice = "; expected at most " + slowSync.String()
 	}
-	return newFinding(severity, "%.1f GiB free in %s, a synced write takes %s%s",
-		float64(freeBytes)/(1<<30), directory, latency.Round(10*time.Microsecond), advice)
+	return newFinding(severity, "%.1f GiB free in %s, %s, a synced write takes %s%s",
+		float64(freeBytes)/(1<<30), directory, forecast, latency.Round(10*time.Microsecond), advice)
+}
+
+// forecastDiskUse says when the history will have taken freeBytes, and whether that is within advisedDiskLifetime.
+func (e *examination) forecastDiskUse(freeBytes uint64) (forecast string, isFullSoon bool) {
+	usage, err := store.ReadUsage(e.home.DataDirectory)
+	if err != nil {
+		return fmt.Sprintf("its growth is unknown (%v)", err), false
+	}
+	return describeForecast(usage, usage.EstimateTimeUntilFull(freeBytes, e.home.NewStoreOptions(nil, nil)))
+}
+
+func describeForecast(usage store.Usage, remaining time.Duration) (forecast string, isFullSoon bool) {
+	days := remaining.Hours() / 24
+	switch {
+	case usage.BytesPerRound == 0:
+		return "no round is stored yet", false
+	case remaining >= store.MaxForecast:
+		return "enough for 100 years", false
+	case !usage.HasCompressedFile:
+		return fmt.Sprintf("enough for over %.1f days (nothing is compressed yet)", days), false
+	}
+	return fmt.Sprintf("full in about %.1f days", days), remaining < advisedDiskLifetime
 }
 
 func runDiskProbe(probe func() (time.Duration, error)) (time.Duration, error) {

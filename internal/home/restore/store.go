@@ -15,9 +15,7 @@ func openStore(h *home.Home, logger *slog.Logger) (*store.Store, error) {
 	if err := h.RequireRole(home.RoleValidator); err != nil {
 		return nil, err
 	}
-	rounds, err := store.Open(h.DataDirectory, store.Options{
-		Genesis: h.Genesis, TranscriptRetention: h.Config.Storage.RevealRetention.Duration, Logger: logger,
-	})
+	rounds, err := store.Open(h.DataDirectory, h.NewStoreOptions(logger, nil))
 	if errors.Is(err, store.ErrLocked) {
 		return nil, fmt.Errorf("%w: stop the node first", err)
 	}
