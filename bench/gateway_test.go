@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"flag"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -37,11 +38,16 @@ const (
 	zipfExponent = 1.1
 )
 
+var gatewayPairCount = flag.Int("gateway-pairs", pairCount, "number of pairs of the gateway benchmarks")
+
 // expectedRound holds the parts of the only correct answers for one round.
 type expectedRound struct {
 	// header is the certified header without its closing brace.
 	header []byte
 	pairs  [][]byte
+	tree   *chain.ResultTree
+	// compactChecksum covers the compact results against the previous round.
+	compactChecksum uint32
 }
 
 // gatewayFixture is a real `oracle gateway` process that follows an upstream in this process.
@@ -65,12 +71,15 @@ func startGateway(b *testing.B) *gatewayFixture {
 	require.NoError(b, testbuild.BuildPrograms(directory, "cmd/oracle"))
 
 	// Rounds from the future are never stale, so that the expected bytes are known in advance.
-	f := &gatewayFixture{network: apitest.NewNetwork(memberCount, pairCount, time.Now().Add(time.Hour))}
+	f := &gatewayFixture{network: apitest.NewNetwork(memberCount, *gatewayPairCount, time.Now().Add(time.Hour))}
 	f.network.AddRounds(1)
 	f.upstream = f.network.StartNode(b, apitest.NodeOptions{})
 	f.network.AddRounds(roundCount - 1)
 	for number, round := range f.network.Rounds {
 		f.expected[number] = newExpectedRound(b, f.network.Genesis, round)
+		if parent := f.network.Rounds[number-1]; parent != nil {
+			f.expected[number].compactChecksum = computeChecksum(schema.EncodeCompactResults(parent.Results, round.Results))
+		}
 		require.NoError(b, f.upstream.Store.PutTranscript(f.network.Transcripts[number]))
 	}
 
@@ -136,6 +145,7 @@ func newExpectedRound(b *testing.B, genesis *chain.Genesis, round *chain.Round) 
 	require.NoError(b, err)
 	expected := expectedRound{header: header[:len(header)-1]}
 	tree := chain.NewResultTree(round.Header.FormatVersion, committee, round.Results)
+	expected.tree = tree
 	for index, pair := range committee.Pairs {
 		result := schema.NewPairResult(pair, round.Results[index])
 		result.MerklePath = tree.Path(index)
@@ -155,7 +165,7 @@ func findFreeAddress(b *testing.B) string {
 }
 
 func newPairPopularity(seed int) *rand.Zipf {
-	return rand.NewZipf(rand.New(rand.NewPCG(uint64(seed), 0)), zipfExponent, 1, pairCount-1)
+	return rand.NewZipf(rand.New(rand.NewPCG(uint64(seed), 0)), zipfExponent, 1, uint64(*gatewayPairCount-1))
 }
 
 func reportLatencies(b *testing.B, prefix string, latencies []time.Duration) {

@@ -27,6 +27,8 @@ const (
 	FrameTranscript
 	// FrameHistory holds chain.HistoryWindow.Encode for the following round, or nothing if the node has no window for it.
 	FrameHistory
+	// FrameCompactRound replaces FrameRound in a stream that accepts CompactMediaType. CompactDecoder reads it.
+	FrameCompactRound
 )
 
 const (
@@ -34,7 +36,9 @@ const (
 	// maxHeartbeats between two frames last for hours on an idle stream, and bound the cost of a flood.
 	maxHeartbeats = 4096
 	// MaxRoundBytes bounds the encoding of a round under any valid committee.
-	MaxRoundBytes = 8192 + 24*chain.MaxPairs
+	MaxRoundBytes = 8192 + ResultBytes*chain.MaxPairs
+	// ResultBytes is the size of a result of format 2 in a FrameRound.
+	ResultBytes = 24
 )
 
 // AppendFrame appends one frame to buffer.
@@ -45,16 +49,37 @@ func AppendFrame(buffer []byte, kind FrameKind, payload []byte) []byte {
 // ReadFrame skips heartbeats and reads the payload of the next frame into payload. The frame must
 // have the expected kind and at most maxBytes. It returns io.EOF only between frames.
 func ReadFrame(reader io.Reader, payload *bytes.Buffer, expected FrameKind, maxBytes int) error {
-	var header [frameHeaderBytes]byte
-	for heartbeatCount := 0; header == [frameHeaderBytes]byte{}; heartbeatCount++ {
-		if heartbeatCount > maxHeartbeats {
-			return &FrameError{fmt.Sprintf("more than %d heartbeats in a row", maxHeartbeats)}
-		}
-		if _, err := io.ReadFull(reader, header[:]); err != nil {
-			return err
-		}
+	header, err := readFrameHeader(reader)
+	if err != nil {
+		return err
 	}
+	return readPayload(reader, header, payload, expected, maxBytes)
+}
 
+// ReadRoundFrame is ReadFrame for a FrameRound or a FrameCompactRound, and reports the latter.
+func ReadRoundFrame(reader io.Reader, payload *bytes.Buffer) (isCompact bool, _ error) {
+	header, err := readFrameHeader(reader)
+	switch {
+	case err != nil:
+		return false, err
+	case FrameKind(header[0]) == FrameCompactRound:
+		return true, readPayload(reader, header, payload, FrameCompactRound, 8192+maxCompactBytes)
+	default:
+		return false, readPayload(reader, header, payload, FrameRound, MaxRoundBytes)
+	}
+}
+
+func readFrameHeader(reader io.Reader) (header [frameHeaderBytes]byte, err error) {
+	for heartbeatCount := 0; err == nil && header == [frameHeaderBytes]byte{}; heartbeatCount++ {
+		if heartbeatCount > maxHeartbeats {
+			return header, &FrameError{fmt.Sprintf("more than %d heartbeats in a row", maxHeartbeats)}
+		}
+		_, err = io.ReadFull(reader, header[:])
+	}
+	return header, err
+}
+
+func readPayload(reader io.Reader, header [frameHeaderBytes]byte, payload *bytes.Buffer, expected FrameKind, maxBytes int) error {
 	size := int64(binary.BigEndian.Uint32(header[1:]))
 	if FrameKind(header[0]) != expected || size > int64(maxBytes) {
 		const format = "frame has kind %d and %d bytes, expected kind %d and at most %d"

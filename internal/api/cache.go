@@ -24,6 +24,8 @@ type encodedRound struct {
 	getHeaderJSON func() []byte
 	getWholeJSON  func() []byte
 	getTree       func() *chain.ResultTree
+	// compactAlone needs no base. compactDelta needs the parent's results, and is nil if those were not cached or have other pairs.
+	compactAlone, compactDelta *compactRound
 	// getPairTable returns the slots of getPairJSON.
 	getPairTable func() []atomic.Pointer[[]byte]
 	listingsJSON atomic.Pointer[[]byte]
@@ -36,7 +38,7 @@ type encodedRound struct {
 
 func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRound {
 	return &encodedRound{
-		Round: round, committee: committee,
+		Round: round, committee: committee, compactAlone: newCompactRound(round, nil),
 		getEntityTags: sync.OnceValue(func() *[stale + 1][]string {
 			hash := round.Header.Hash()
 			return &[...][]string{fresh: {fmt.Sprintf(`W/"%x"`, hash[:8])}, stale: {fmt.Sprintf(`W/"%x-stale"`, hash[:8])}}
@@ -76,6 +78,13 @@ func (e *encodedRound) getPairJSON(pairIndex int) []byte {
 // encodeParts fills the caches that selected will read.
 func (e *encodedRound) encodeParts(selected representation) {
 	switch {
+	case selected.isCompact(e) && selected.needsMultiproof(e):
+		e.getTree()
+		return
+	case selected.isCompact(e):
+		// A stream of history sends each round but its first against the parent.
+		e.selectCoding(e.Header.Height - 2).getFrame()
+		return
 	case selected.isBinary:
 		e.getFrame()
 	case selected.pairs == nil:
@@ -173,6 +182,7 @@ func (c *roundCache) encodeRound(revision uint64, round *chain.Round) (*encodedR
 	}
 	encoded := newEncodedRound(round, committee)
 	encoded.revision = revision
+	c.linkParent(encoded)
 	return encoded, nil
 }
 

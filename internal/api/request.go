@@ -145,6 +145,8 @@ type representation struct {
 	// withProof asks for history windows and uncertified bases. treeSize, if not 0, asks for a proof in that history tree.
 	withProof bool
 	treeSize  uint64
+	// acceptsCompact is set only for a stream.
+	acceptsCompact bool
 	// pairs is nil for whole rounds.
 	pairs []string
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 )
@@ -44,6 +45,11 @@ type subscriber struct {
 	revision uint64
 	// writtenAt is the start of the last write.
 	writtenAt time.Time
+	// baseHeight is that of the last compact results that were sent, or 0.
+	baseHeight uint64
+	// pairIDs are those of the selected pairs that the committee with pairIDCommitteeHash lists.
+	pairIDs             []int
+	pairIDCommitteeHash chain.Hash
 }
 
 // serveStream turns a 503 into a comment for an EventSource, which would never reconnect after that status.
@@ -65,6 +71,7 @@ func (s *Server) runStream(w http.ResponseWriter, r *request) error {
 		server: s, writer: w, selected: r.getRepresentation(), from: r.getRoundBound("from"), minRound: r.getRoundBound("min_round"),
 		revision: s.store.GetRevision(),
 	}
+	stream.selected.acceptsCompact = acceptsCompact(r.Header)
 	if r.query.Has("from") {
 		stream.from = max(1, stream.from)
 	}
@@ -201,15 +208,20 @@ func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error)
 	}
 	ancestry := s.encodeWindow(round, u.selected)
 	if u.selected.isBinary {
-		if err := u.writeAndFlush(ancestry, round.getFrame()); err != nil || !u.selected.withTranscripts {
+		if err := u.writeAndFlush(ancestry, u.getFrame(round)); err != nil || !u.selected.withTranscripts {
 			return true, err
 		}
 		return true, u.sendTranscript(ctx, round.Header.Round, isBulk)
 	}
 	u.extendDeadline()
 	err = writeBuffered(u.writer, func(body *bodyWriter) {
-		body.writeText("id: " + strconv.FormatUint(round.Header.Round, 10) + "\ndata: ")
-		body.writeRound(round, u.selected, index, age, ancestry)
+		body.writeText("id: " + strconv.FormatUint(round.Header.Round, 10) + "\n")
+		selected := u.selected
+		if u.writeCompactResults(body, round) {
+			selected.pairs = []string{}
+		}
+		body.writeText("data: ")
+		body.writeRound(round, selected, index, age, ancestry)
 		body.writeText("\n\n")
 	})
 	if err != nil {

@@ -25,6 +25,7 @@ import (
 const DefaultTimeout = 5 * time.Second
 
 const (
+	streamPath            = "/v1/stream"
 	defaultMaxConnections = 16
 	maxErrorBytes         = 64 << 10
 	// minStallDuration without any response suggests that the open connections are dead.
@@ -152,6 +153,9 @@ func (c *Client) sendRequest(ctx context.Context, httpClient *http.Client, path,
 	}
 	if entityTag != "" {
 		request.Header.Set("If-None-Match", entityTag)
+	}
+	if strings.HasPrefix(path, streamPath) {
+		request.Header.Set("Accept", schema.CompactMediaType+", */*")
 	}
 	response, err := httpClient.Do(request)
 	if err != nil {

@@ -23,6 +23,9 @@ type FrameReader struct {
 	io.Closer
 	reader  *bufio.Reader
 	payload bytes.Buffer
+	compact schema.CompactDecoder
+	// roundBytes is the size of the last round, with any compact results expanded.
+	roundBytes int
 }
 
 // NewFrameReader returns a reader of body.
@@ -30,8 +33,8 @@ func NewFrameReader(body io.ReadCloser) *FrameReader {
 	return &FrameReader{Closer: body, reader: bufio.NewReaderSize(body, readBufferBytes)}
 }
 
-// CountPayloadBytes returns the size of the last frame's payload.
-func (r *FrameReader) CountPayloadBytes() int { return r.payload.Len() }
+// CountPayloadBytes returns the size of the last round. Compact results count as expanded, so that the size bounds memory.
+func (r *FrameReader) CountPayloadBytes() int { return r.roundBytes }
 
 // WaitForEnd returns at the next byte or the end of the response, after which its connection can be reused.
 func (r *FrameReader) WaitForEnd() { _, _ = r.reader.Peek(1) }
@@ -42,10 +45,19 @@ func (r *FrameReader) readFrame(kind schema.FrameKind, maxBytes int) error {
 
 // ReadRound returns the next round.
 func (r *FrameReader) ReadRound() (*chain.Round, error) {
-	if err := r.readFrame(schema.FrameRound, schema.MaxRoundBytes); err != nil {
-		return nil, err
+	isCompact, err := schema.ReadRoundFrame(r.reader, &r.payload)
+	if err != nil {
+		return nil, classifyReadError(err)
 	}
-	round, err := chain.DecodeRound(r.payload.Bytes())
+	r.roundBytes = r.payload.Len()
+	if !isCompact {
+		round, err := chain.DecodeRound(r.payload.Bytes())
+		return round, trust.MarkUnverifiable(err)
+	}
+	round, err := r.compact.DecodeRound(r.payload.Bytes())
+	if err == nil {
+		r.roundBytes += schema.ResultBytes * len(round.Results)
+	}
 	return round, trust.MarkUnverifiable(err)
 }
 
@@ -74,7 +86,7 @@ func (r *FrameReader) readWindow() (*chain.HistoryWindow, error) {
 
 // readRounds returns 1 to limit rounds, or those before an error.
 func (r *FrameReader) readRounds(limit int) (rounds []*chain.Round, _ error) {
-	for byteCount := 0; byteCount < MaxPageBytes; byteCount += r.payload.Len() {
+	for byteCount := 0; byteCount < MaxPageBytes; byteCount += r.roundBytes {
 		round, err := r.ReadRound()
 		switch {
 		case errors.Is(err, io.EOF) && len(rounds) == 0:

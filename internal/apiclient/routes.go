@@ -112,7 +112,7 @@ func (c *Client) GetPairRounds(ctx context.Context, pair, query string, limit in
 
 // OpenStream streams the rounds from round from on, or from the latest round if from is 0, until ctx ends. The caller closes it.
 func (c *Client) OpenStream(ctx context.Context, from uint64) (*FrameReader, error) {
-	path := "/v1/stream?format=binary"
+	path := streamPath + "?format=binary"
 	if from != 0 {
 		path += fmt.Sprintf("&from=%d", from)
 	}

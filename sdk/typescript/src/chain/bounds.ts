@@ -1,5 +1,5 @@
 import { UnverifiableError } from "../util/errors.js";
-import { parsePriceCode, scalePriceCode } from "./price.js";
+import { formatPriceCode, isPriceCode, parsePriceCode, scalePriceCode } from "./price.js";
 import type { PairResult } from "./schema.js";
 
 const ABSENT_CODE = 255;
@@ -16,6 +16,24 @@ function createScale(stepsByLastCode: Record<number, number>): ReadonlyMap<numbe
 
 const CODES_BY_DISTANCE_BPS = createScale({ 100: 1, 150: 2, 180: 10, 205: 20, 225: 100, 239: 500, 254: 10_000 });
 const CODES_BY_AGE_SECONDS = createScale({ 120: 1, 180: 2, 216: 10, 231: 200, 254: 3600 });
+
+const DISTANCES_BPS = [...CODES_BY_DISTANCE_BPS.keys()];
+const AGES_SECONDS = [...CODES_BY_AGE_SECONDS.keys()];
+
+type BoundFields = Pick<PairResult, "lower_bound" | "upper_bound" | "evidence_age_ms">;
+
+/** Returns the fields that the first three `codes` give for an estimate. It is the inverse of `encodeBounds`. */
+export function decodeBounds(estimateCode: number, codes: Uint8Array): BoundFields {
+  const [lowerBps, upperBps] = [DISTANCES_BPS[codes[0] ?? ABSENT_CODE], DISTANCES_BPS[codes[1] ?? ABSENT_CODE]];
+  const lower = lowerBps === undefined ? 0 : scalePriceCode(estimateCode, BPS_PER_UNIT, BPS_PER_UNIT + lowerBps);
+  const upper = upperBps === undefined ? 0 : scalePriceCode(estimateCode, BPS_PER_UNIT + upperBps, BPS_PER_UNIT);
+  const ageSeconds = AGES_SECONDS[codes[2] ?? ABSENT_CODE];
+  const fields: BoundFields = {};
+  if (isPriceCode(lower)) fields.lower_bound = formatPriceCode(lower);
+  if (isPriceCode(upper)) fields.upper_bound = formatPriceCode(upper);
+  if (ageSeconds !== undefined) fields.evidence_age_ms = 1000 * ageSeconds;
+  return fields;
+}
 
 /** Returns the coded distance between an estimate and its bound. The bound's rounding to 8 digits moves the ratio by under 0.02 bps. */
 export const computeDistanceBps = (lower: string, upper: string) =>

@@ -25,6 +25,20 @@ export function parsePriceCode(text: string): number {
   return code;
 }
 
+export const isPriceCode = (code: number) => code >= 1 && code <= MAX_CODE;
+
+/** Returns the output text of a price code. */
+export function formatPriceCode(code: number): string {
+  if (!isPriceCode(code)) throw new UnverifiableError(`price code ${code} is outside 1 to ${MAX_CODE}`);
+  const integerLength = Math.floor((code - 1) / CODES_PER_EXPONENT) + MIN_EXPONENT + 1;
+  let mantissa = MIN_MANTISSA + ((code - 1) % CODES_PER_EXPONENT);
+  while (mantissa % 10 === 0) mantissa /= 10;
+  const digits = String(mantissa);
+  if (integerLength <= 0) return `0.${"0".repeat(-integerLength)}${digits}`;
+  if (integerLength >= digits.length) return digits.padEnd(integerLength, "0");
+  return `${digits.slice(0, integerLength)}.${digits.slice(integerLength)}`;
+}
+
 /**
  * Returns the code of price `code` times `numerator / denominator`, rounded away from that price. It can lie outside the range of
  * prices. Both integers are from 10,000 to 170,000, so each product is exact, and no quotient rounds to another integer.

@@ -3,18 +3,18 @@ import { bytesToHex, concatBytes, createView, hexToBytes } from "@noble/hashes/u
 import { UnverifiableError } from "../util/errors.js";
 import { encodeBounds } from "./bounds.js";
 import type { Committee } from "./committee.js";
+import { PRICED_STATUS } from "./compact.js";
 import { encodeText, encodeU16, hashKeccak } from "./encoding.js";
 import { parsePriceCode } from "./price.js";
 import { type PairResult, REASONS, type Round } from "./schema.js";
 import { computeRoot, followPath, hashLeaf, hashNode } from "./tree.js";
 
-const GROUP_SIZE = 4;
-const WORD_LENGTH = 32;
+export const GROUP_SIZE = 4;
+export const WORD_LENGTH = 32;
 /** A price word and two detail words. */
-const GROUP_LENGTH = 3 * WORD_LENGTH;
+export const GROUP_LENGTH = 3 * WORD_LENGTH;
 const QUOTE_LENGTH = 7;
 const DETAILS_LENGTH = 16;
-const PRICED_STATUS = 128;
 
 /** Rejects a result with a field that its hashed bytes do not determine. */
 function checkFields(result: PairResult, formatVersion: number): void {
@@ -51,19 +51,32 @@ export function hashFormat1Leaf(result: PairResult): Uint8Array {
   return hashLeaf(encodeText(result.pair), bytes);
 }
 
+type ByteRange = [start: number, end: number];
+
+/** Returns where the group of `pairId` holds its quote, its status and its details. */
+export function locateResult(pairId: number): [ByteRange, ByteRange, ByteRange] {
+  const slot = pairId % GROUP_SIZE;
+  const [statusOffset, detailsOffset] = [GROUP_SIZE * QUOTE_LENGTH + slot, WORD_LENGTH + slot * DETAILS_LENGTH];
+  return [
+    [slot * QUOTE_LENGTH, (slot + 1) * QUOTE_LENGTH],
+    [statusOffset, statusOffset + 1],
+    [detailsOffset, detailsOffset + DETAILS_LENGTH],
+  ];
+}
+
 /** Writes `result` into the slot of `pairId`, in a `view` of consecutive groups. */
 function writeResult(view: DataView, pairId: number, result: PairResult): void {
   const { estimate, reason } = result;
   checkFields(result, 2);
-  const slot = pairId % GROUP_SIZE;
+  const [[quoteStart], [statusStart], [detailsStart]] = locateResult(pairId);
   const groupOffset = Math.floor(pairId / GROUP_SIZE) * GROUP_LENGTH;
-  const quoteOffset = groupOffset + slot * QUOTE_LENGTH;
+  const quoteOffset = groupOffset + quoteStart;
   view.setUint32(quoteOffset, encodePrice(estimate));
   const boundCodes = estimate === undefined ? [0, 0, 0] : encodeBounds(estimate, result);
   for (const [index, code] of boundCodes.entries()) view.setUint8(quoteOffset + 4 + index, code);
   const status = reason === undefined ? PRICED_STATUS : REASONS.indexOf(reason) + 1;
-  view.setUint8(groupOffset + GROUP_SIZE * QUOTE_LENGTH + slot, status);
-  writeDetails(view, groupOffset + WORD_LENGTH + slot * DETAILS_LENGTH, result);
+  view.setUint8(groupOffset + statusStart, status);
+  writeDetails(view, groupOffset + detailsStart, result);
 }
 
 /** Returns the groups of all `results` of `committee`. */
@@ -86,7 +99,11 @@ export const GROUP_LEAF_GETTERS = [
 /** Takes one result for each pair of `committee`, in its order. */
 export function computeResultsRoot(results: PairResult[], committee: Committee, formatVersion: number): string {
   if (formatVersion === 1) return bytesToHex(computeRoot(results.map(hashFormat1Leaf), hashNode));
-  const groups = encodeGroups(results, committee);
+  return computeGroupsRoot(encodeGroups(results, committee));
+}
+
+/** Returns the results_root of format 2 over all `groups`. */
+export function computeGroupsRoot(groups: Uint8Array[]): string {
   const roots = GROUP_LEAF_GETTERS.map((getLeaf) => computeRoot(groups.map(getLeaf), hashKeccak));
   return bytesToHex(hashKeccak(encodeCountWord(groups.length), ...roots));
 }

@@ -4,7 +4,7 @@ import { ZERO_HASH } from "./encoding.js";
 export const MAX_FORMAT_VERSION = 2;
 export const MAX_ROUND = 2 ** 36;
 export const MAX_RANGE_ROUNDS = 1000;
-const MAX_COMMITTEE_PAIR_COUNT = 16_384;
+export const MAX_COMMITTEE_PAIR_COUNT = 16_384;
 const MAX_PAIR_ID_COUNT = 32_768;
 /** The most pairs that one request can select. */
 export const MAX_PAIR_COUNT = 512;
@@ -194,7 +194,12 @@ export type CertifiedHeader = v.InferOutput<typeof certifiedHeaderSchema>;
 /** A verified header. It lacks its certificate only if it comes from a checkpoint without one. */
 export type TrustedHeader = Header & { hash: string; certificate?: CertifiedHeader["certificate"] | undefined };
 export type PairResult = v.InferOutput<typeof resultSchema>;
-export type Round = v.InferOutput<typeof roundSchema>;
+/** The canonical encodings of all results in pair order, or the words of a multiproof. They replace `prices` in a stream. */
+export interface PackedResults {
+  kind: "compact" | "multiproof";
+  bytes: Uint8Array;
+}
+export type Round = v.InferOutput<typeof roundSchema> & { packed?: PackedResults };
 export type Checkpoint = v.InferOutput<typeof checkpointSchema>;
 /** The canonical names of some pairs. Undefined is all pairs. */
 export type Pairs = string[] | undefined;

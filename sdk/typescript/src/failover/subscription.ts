@@ -4,11 +4,11 @@ import { NotListedError, type TruncatedError, UnavailableError, UnsupportedForma
 import { type EventReader, LatestEventReader, OrderedEventReader } from "../transport/event-readers.js";
 import { combineFailures, type Failure } from "./pool.js";
 import { checkExtends, checkFirstFrom, isUncertified } from "../chain/header.js";
-import { parseResponse } from "../chain/json.js";
+import { parseEvent } from "../transport/stream-events.js";
 import { Notifier } from "../util/notifier.js";
 import type { Reader } from "./reader.js";
 import { readLatestRound } from "./reads.js";
-import { MAX_RANGE_ROUNDS, type Pairs, type Round, roundSchema, type TrustedHeader } from "../chain/schema.js";
+import { MAX_RANGE_ROUNDS, type Pairs, type Round, type TrustedHeader } from "../chain/schema.js";
 import type { Snapshot } from "../trust/snapshot.js";
 import { WrongNetworkError } from "./certificates.js";
 
@@ -201,9 +201,9 @@ export class Subscription {
       const isOrdered = this.#nextRound !== undefined && this.options.skipsBacklog !== true;
       let followsBase = false;
       for (;;) {
-        const data = await events.readEvent();
+        const event = await events.readEvent();
         const waitMs = performance.now() - startTimeMs;
-        const round = parseResponse(roundSchema, data, "stream event");
+        const round = parseEvent(event);
         followsBase ||= isUncertified(round);
         // A connection for the latest round can begin with the one that was yielded last.
         if (isUncertified(round) || (!isOrdered && round.hash === this.#lastHeader?.hash)) continue;

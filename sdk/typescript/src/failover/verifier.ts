@@ -2,6 +2,7 @@ import { ZERO_HASH } from "../chain/encoding.js";
 import type { Genesis } from "../chain/genesis.js";
 import { checkHash, findContradiction, isHandover, isUncertified, provesRetirement } from "../chain/header.js";
 import { getLeafIndex, type HistoryLeaf, matchLeaf } from "../chain/history.js";
+import { verifyPackedResults } from "../chain/packed-results.js";
 import { verifyResults, verifyResultsWithoutCommittee } from "../chain/results.js";
 import type { CertifiedHeader, Pairs, RangeAnswer, Round, TrustedHeader } from "../chain/schema.js";
 import { extractHeader, MAX_WINDOW_LEAF_COUNT } from "../chain/schema.js";
@@ -101,6 +102,7 @@ export class Verifier {
       if (verifyResultsWithoutCommittee(round, current, pairs)) return new Snapshot(round, round.prices, undefined, trust);
     }
     const committee = await certificates.getCommittee(round.committee_hash, source);
+    if (round.packed) return new Snapshot(round, verifyPackedResults(round, round.packed, committee, pairs), committee, trust);
     verifyResults(round, committee, pairs);
     return new Snapshot(round, round.prices, committee, trust);
   }

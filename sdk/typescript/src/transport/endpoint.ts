@@ -1,4 +1,4 @@
-import { createParser } from "eventsource-parser";
+import { createParser, type EventSourceMessage } from "eventsource-parser";
 import pLimit, { type LimitFunction } from "p-limit";
 import type * as v from "valibot";
 import { raceSignal, RequestScope, type Signal, yieldToEventLoop } from "../util/cancellation.js";
@@ -6,6 +6,7 @@ import { EndpointError, NotPublishedError, PrunedError, UnavailableError, Unveri
 import { MAX_JSON_LENGTH, MAX_SMALL_LENGTH, quoteText, ResponseBuffer } from "../chain/json.js";
 import { apiErrorSchema } from "../chain/schema.js";
 import { RequestPriority } from "./priority.js";
+import { EventDecoder, STREAM_HEADERS, type StreamEvent } from "./stream-events.js";
 
 /** A response above MAX_SMALL_LENGTH is read only while it holds a slot, so that concurrent reads do not multiply MAX_JSON_LENGTH. */
 const LARGE_RESPONSE_SLOT_COUNT = 2;
@@ -38,9 +39,8 @@ export interface Source {
 }
 
 export interface EventChunk {
-  /** The data of each event that the chunk completes. */
-  events: string[];
-  /** The chunk ends within a further event. */
+  events: StreamEvent[];
+  /** A further event has begun to arrive. */
   isPartial: boolean;
 }
 
@@ -166,13 +166,14 @@ export class Endpoint {
     }
   }
 
-  /** Yields the server-sent events of each received chunk. The caller aborts `signal` to release the connection. */
+  /** Yields the server-sent events one at a time, because each can expand. The caller aborts `signal` to release the connection. */
   async *readEvents(query: Query, signal: AbortSignal): AsyncGenerator<EventChunk, never> {
     let tail = "";
-    const events: string[] = [];
+    const messages: EventSourceMessage[] = [];
+    const decoder = new EventDecoder();
     const parser = createParser({
       maxBufferSize: MAX_JSON_LENGTH,
-      onEvent: (event) => events.push(event.data),
+      onEvent: (message) => messages.push(message),
       onError: (cause) => {
         throw new UnverifiableError(`invalid event stream: ${quoteText(cause.message)}`, { cause });
       },
@@ -180,7 +181,12 @@ export class Endpoint {
     for await (const chunk of readChunks(await this.#sendRequest({ path: "stream", query }, signal), signal)) {
       parser.feed(chunk);
       tail = (tail + chunk.slice(-4)).slice(-4);
-      yield { events: events.splice(0), isPartial: !/\n\r?\n$/.test(tail) };
+      const isPartial = !/\n\r?\n$/.test(tail);
+      // Decoding can span several tasks, during which a reader must know of the backlog.
+      yield { events: [], isPartial: isPartial || messages.length > 0 };
+      for (const [index, message] of messages.entries())
+        yield { events: [await decoder.decodeEvent(message, signal)], isPartial: isPartial || index < messages.length - 1 };
+      messages.length = 0;
     }
     throw new UnavailableError("the endpoint closed the stream");
   }
@@ -194,8 +200,9 @@ export class Endpoint {
     for (const [name, value] of Object.entries(request.query ?? {})) {
       if (value !== undefined) url.searchParams.set(name, String(value));
     }
+    const headers = requestClass === "stream" ? STREAM_HEADERS : {};
     // A browser would keep an unverifiable answer that is marked immutable.
-    const response = await fetch(url, { signal, redirect: "error", cache: "no-store" }).catch((cause: unknown) => {
+    const response = await fetch(url, { signal, headers, redirect: "error", cache: "no-store" }).catch((cause: unknown) => {
       throw convertTransportError(cause);
     });
     if (response.ok) return response;

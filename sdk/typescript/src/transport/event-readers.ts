@@ -1,19 +1,20 @@
 import { waitForNextTask } from "../util/cancellation.js";
 import type { EventChunk } from "./endpoint.js";
+import type { StreamEvent } from "./stream-events.js";
 import { Notifier } from "../util/notifier.js";
 
 export interface EventReader {
-  /** Returns the data of an event. The caller has processed the previous one. */
-  readEvent(): Promise<string>;
+  /** Returns an event. The caller has processed the previous one. */
+  readEvent(): Promise<StreamEvent>;
 }
 
 /** Returns every event of one connection, and reads no further ahead. */
 export class OrderedEventReader implements EventReader {
-  #events: string[] = [];
+  #events: StreamEvent[] = [];
 
   constructor(private readonly chunks: AsyncGenerator<EventChunk, never>) {}
 
-  async readEvent(): Promise<string> {
+  async readEvent(): Promise<StreamEvent> {
     for (;;) {
       const event = this.#events.shift();
       if (event !== undefined) return event;
@@ -25,7 +26,7 @@ export class OrderedEventReader implements EventReader {
 /** Reads one connection continuously, and returns only the last of the events that have arrived. */
 export class LatestEventReader implements EventReader {
   readonly #changes = new Notifier();
-  #lastEvent = "";
+  #lastEvent: StreamEvent = { data: "" };
   #isPartial = false;
   #chunkCount = 0;
   #receivedCount = 0;
@@ -37,7 +38,7 @@ export class LatestEventReader implements EventReader {
     void this.#receiveChunks(chunks);
   }
 
-  async readEvent(): Promise<string> {
+  async readEvent(): Promise<StreamEvent> {
     this.#processedCount = this.#returnedCount;
     this.#changes.notifyWaiters();
     for (;;) {

@@ -1,0 +1,117 @@
+package api
+
+import (
+	"encoding/base64"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+)
+
+// multiproofPairRatio pairs of compact results take as many bytes as one pair adds to a multiproof (journal/compact-stream.md).
+const multiproofPairRatio = 128
+
+// acceptsCompact reports whether the client of a stream decodes compact results.
+func acceptsCompact(header http.Header) bool {
+	return slices.ContainsFunc(header["Accept"], func(value string) bool { return strings.Contains(value, schema.CompactMediaType) })
+}
+
+// compactRound encodes the compact results of one round against one base, once for all subscribers.
+type compactRound struct {
+	getFrame, getBase64 func() []byte
+}
+
+// newCompactRound takes nil, or the results of the parent of round under the same committee.
+func newCompactRound(round *chain.Round, base []chain.Result) *compactRound {
+	getResults := sync.OnceValue(func() []byte { return schema.EncodeCompactResults(base, round.Results) })
+	return &compactRound{
+		getFrame:  sync.OnceValue(func() []byte { return schema.AppendCompactFrame(nil, round, getResults()) }),
+		getBase64: sync.OnceValue(func() []byte { return base64.StdEncoding.AppendEncode(nil, getResults()) }),
+	}
+}
+
+// linkParent adds the coding against the parent of e, if that is cached. It must precede the sharing of e.
+func (c *roundCache) linkParent(e *encodedRound) {
+	recent, _ := c.recent.Peek(e.Header.PreviousRound)
+	for _, parent := range [...]*encodedRound{recent, c.latest.Load()} {
+		if parent.isAt(e.revision, e.Header.Height-2) && parent.Header.CommitteeHash == e.Header.CommitteeHash &&
+			parent.Header.FormatVersion != chain.Format1 {
+			e.compactDelta = newCompactRound(e.Round, parent.Results)
+			return
+		}
+	}
+}
+
+// isCompact reports whether r sends round as compact results or as a multiproof.
+func (r representation) isCompact(round *encodedRound) bool {
+	return r.acceptsCompact && round.Header.FormatVersion != chain.Format1 && (r.isBinary || round.IsCertified())
+}
+
+// needsMultiproof reports whether the proof of the selected pairs is smaller than all compact results of round.
+func (r representation) needsMultiproof(round *encodedRound) bool {
+	return r.pairs != nil && len(r.pairs)*multiproofPairRatio <= len(round.Results)
+}
+
+// selectCoding returns the smallest coding of round that a client can decode whose last compact results had baseHeight.
+func (e *encodedRound) selectCoding(baseHeight uint64) *compactRound {
+	if e.compactDelta != nil && baseHeight == e.Header.Height-2 {
+		return e.compactDelta
+	}
+	return e.compactAlone
+}
+
+// takeCoding is selectCoding for the round that u sends next.
+func (u *subscriber) takeCoding(round *encodedRound) *compactRound {
+	coding := round.selectCoding(u.baseHeight)
+	u.baseHeight = round.Header.Height
+	return coding
+}
+
+// getFrame returns the frame of the round that u sends next.
+func (u *subscriber) getFrame(round *encodedRound) []byte {
+	if u.selected.isCompact(round) {
+		return u.takeCoding(round).getFrame()
+	}
+	return round.getFrame()
+}
+
+// writeCompactResults writes the type and the first data line of an event. It reports false, and writes nothing, for a plain event.
+func (u *subscriber) writeCompactResults(body *bodyWriter, round *encodedRound) bool {
+	if !u.selected.isCompact(round) {
+		return false
+	}
+	if !u.selected.needsMultiproof(round) {
+		body.writeText("event: compact\ndata: ")
+		body.writeBytes(u.takeCoding(round).getBase64())
+		body.writeText("\n")
+		return true
+	}
+
+	if u.pairIDCommitteeHash != round.Header.CommitteeHash {
+		u.pairIDCommitteeHash, u.pairIDs = round.Header.CommitteeHash, nil
+		for _, pair := range u.selected.pairs {
+			if index := round.committee.FindPair(pair); index >= 0 {
+				u.pairIDs = append(u.pairIDs, round.committee.PairID(index))
+			}
+		}
+	}
+	if len(u.pairIDs) == 0 {
+		return false
+	}
+	body.writeText("event: multiproof\ndata: ")
+	// Three words need no padding.
+	var words [3 * len(chain.Hash{})]byte
+	text := make([]byte, 0, base64.StdEncoding.EncodedLen(len(words)))
+	for chunk := range slices.Chunk(round.getTree().Multiproof(u.pairIDs), 3) {
+		size := 0
+		for index := range chunk {
+			size += copy(words[size:], chunk[index][:])
+		}
+		body.writeBytes(base64.StdEncoding.AppendEncode(text, words[:size]))
+	}
+	body.writeText("\n")
+	return true
+}
