@@ -149,6 +149,7 @@ paths:
         - *format
         - *transcripts
         - *proof
+        - {name: Accept, in: header, description: "application/vnd.pico-oracle.compact.v1 asks for compact results or a multiproof, as docs/api.md describes", schema: {type: string}}
         - {name: Last-Event-ID, in: header, description: Resume after this round; overrides from, schema: *count}
       responses:
         "200":
