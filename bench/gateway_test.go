@@ -70,8 +70,10 @@ func startGateway(b *testing.B) *gatewayFixture {
 	binary := filepath.Join(directory, "oracle")
 	require.NoError(b, testbuild.BuildPrograms(directory, "cmd/oracle"))
 
-	// Rounds from the future are never stale, so that the expected bytes are known in advance.
-	f := &gatewayFixture{network: apitest.NewNetwork(memberCount, *gatewayPairCount, time.Now().Add(time.Hour))}
+	// No round is stale or too early under this skew, so the expected bytes are known in advance.
+	f := &gatewayFixture{network: apitest.NewNetwork(memberCount, *gatewayPairCount, time.Now().Add(10*time.Minute))}
+	f.network.Genesis.MaxClockSkewMs = time.Hour.Milliseconds()
+	f.network.Tip.Header = f.network.Genesis.Header()
 	f.network.AddRounds(1)
 	f.upstream = f.network.StartNode(b, apitest.NodeOptions{})
 	f.network.AddRounds(roundCount - 1)
