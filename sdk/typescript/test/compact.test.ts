@@ -111,7 +111,9 @@ test("a view applies the differences of the events that it skips", async (contex
   const url = await startMockNode(context, validChain, { sendEvents: (_, response) => response.write(events) });
   const { client, errors } = createClient([url]);
   const view = client.openView();
-  context.after(() => view.close());
+  context.after(() => {
+    view.close();
+  });
   const snapshot = await view.waitForRound(7);
   assert.equal(snapshot.getPrice("BTC-USD").value, round8.prices.find(({ pair }) => pair === "BTC-USD")?.price);
   assert.deepEqual(errors, []);
