@@ -242,7 +242,8 @@ func (d *CompactDecoder) inflateColumns(compressed []byte, count int) ([]byte, e
 // AppendCompactFrame appends the frame of round, whose compact results are given.
 func AppendCompactFrame(buffer []byte, round *chain.Round, compactResults []byte) []byte {
 	rest := (&chain.Round{Header: round.Header, Certificate: round.Certificate, Frontier: round.Frontier}).Encode()
-	return AppendFrame(buffer, FrameCompactRound, slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(rest))), rest, compactResults))
+	length := binary.BigEndian.AppendUint16(nil, uint16(len(rest)))
+	return AppendFrame(buffer, FrameCompactRound, slices.Concat(length, rest, compactResults))
 }
 
 // DecodeRound returns the unverified round in the payload of a FrameCompactRound.
