@@ -10,26 +10,50 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// fairQueue reserves a token of a limiter for each request when it arrives, and gives the due tokens to the addresses in turn.
-// So the requests of all addresses together wait as in one queue, and those of one address delay another's by one token.
+// requestClass is a priority at the request limit. A lower value precedes a higher one.
+type requestClass int
+
+const (
+	latestClass requestClass = iota
+	smallReadClass
+	deferrableClass
+	classCount
+)
+
+// maxConsecutiveTokens go to one class while a later one waits. Without that bound, pollers would starve all history.
+const maxConsecutiveTokens = 15
+
+// fairQueue reserves a token of a limiter for each request when it arrives, and gives each due token to the first class that waits,
+// and within it to the addresses in turn. So other addresses and later classes each delay a lone request by at most one token.
 type fairQueue struct {
 	limiter *rate.Limiter
 
-	mutex sync.Mutex
-	// sources holds the keys of waiters, in the order of their turns.
-	sources []netip.Addr
-	waiters map[netip.Addr][]chan struct{}
+	mutex   sync.Mutex
+	classes [classCount]classQueue
 	// reservationCount exceeds waiterCount after a cancellation, and the next request then uses that reservation.
 	waiterCount, reservationCount int
 }
 
+// classQueue holds the waiting requests of one class.
+type classQueue struct {
+	// sources holds the keys of waiters, in the order of their turns.
+	sources []netip.Addr
+	waiters map[netip.Addr][]chan struct{}
+	// consecutiveCount is the number of tokens that this class has taken since a later one had one.
+	consecutiveCount int
+}
+
 func newFairQueue(limiter *rate.Limiter) *fairQueue {
-	return &fairQueue{limiter: limiter, waiters: map[netip.Addr][]chan struct{}{}}
+	queue := &fairQueue{limiter: limiter}
+	for class := range queue.classes {
+		queue.classes[class].waiters = map[netip.Addr][]chan struct{}{}
+	}
+	return queue
 }
 
 // waitForToken returns nil once a request from source may run, or the error of ctx.
-func (q *fairQueue) waitForToken(ctx context.Context, source netip.Addr) error {
-	ready := q.addWaiter(source)
+func (q *fairQueue) waitForToken(ctx context.Context, class requestClass, source netip.Addr) error {
+	ready := q.addWaiter(&q.classes[class], source)
 	if ready == nil {
 		return nil
 	}
@@ -39,13 +63,13 @@ func (q *fairQueue) waitForToken(ctx context.Context, source netip.Addr) error {
 	case <-ctx.Done():
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.removeWaiter(source, ready)
+		q.removeWaiter(&q.classes[class], source, ready)
 		return ctx.Err()
 	}
 }
 
 // addWaiter returns nil if the request need not wait.
-func (q *fairQueue) addWaiter(source netip.Addr) chan struct{} {
+func (q *fairQueue) addWaiter(class *classQueue, source netip.Addr) chan struct{} {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.reservationCount <= q.waiterCount {
@@ -56,16 +80,35 @@ func (q *fairQueue) addWaiter(source netip.Addr) chan struct{} {
 		q.reservationCount++
 		time.AfterFunc(delay, q.releaseWaiter)
 	}
-	if len(q.waiters[source]) == 0 {
-		q.sources = append(q.sources, source)
+	if len(class.waiters[source]) == 0 {
+		class.sources = append(class.sources, source)
 	}
 	ready := make(chan struct{})
-	q.waiters[source] = append(q.waiters[source], ready)
+	class.waiters[source] = append(class.waiters[source], ready)
 	q.waiterCount++
 	return ready
 }
 
-// releaseWaiter gives a due token to the oldest request of the first source, whose next turn is then the last.
+// selectClass returns the class that takes the next token. It requires mutex, and a waiter.
+func (q *fairQueue) selectClass() (selected *classQueue) {
+	for index := range q.classes {
+		class := &q.classes[index]
+		if len(class.sources) == 0 {
+			continue
+		}
+		if selected != nil {
+			if selected.consecutiveCount < maxConsecutiveTokens {
+				selected.consecutiveCount++
+				break
+			}
+			selected.consecutiveCount = 0
+		}
+		selected = class
+	}
+	return selected
+}
+
+// releaseWaiter gives a due token to the oldest request of a class's first source, whose next turn is then the last.
 func (q *fairQueue) releaseWaiter() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -73,22 +116,27 @@ func (q *fairQueue) releaseWaiter() {
 	if q.waiterCount == 0 {
 		return
 	}
-	source := q.sources[0]
-	ready := q.waiters[source][0]
-	q.sources = append(q.sources[1:], source)
-	q.removeWaiter(source, ready)
+	class := q.selectClass()
+	source := class.sources[0]
+	ready := class.waiters[source][0]
+	class.sources = append(class.sources[1:], source)
+	q.removeWaiter(class, source, ready)
 	close(ready)
 }
 
 // removeWaiter does nothing if ready has been released. It requires mutex.
-func (q *fairQueue) removeWaiter(source netip.Addr, ready chan struct{}) {
-	index := slices.Index(q.waiters[source], ready)
+func (q *fairQueue) removeWaiter(class *classQueue, source netip.Addr, ready chan struct{}) {
+	index := slices.Index(class.waiters[source], ready)
 	if index < 0 {
 		return
 	}
 	q.waiterCount--
-	if q.waiters[source] = slices.Delete(q.waiters[source], index, index+1); len(q.waiters[source]) == 0 {
-		delete(q.waiters, source)
-		q.sources = slices.DeleteFunc(q.sources, func(other netip.Addr) bool { return other == source })
+	if class.waiters[source] = slices.Delete(class.waiters[source], index, index+1); len(class.waiters[source]) == 0 {
+		delete(class.waiters, source)
+		class.sources = slices.DeleteFunc(class.sources, func(other netip.Addr) bool { return other == source })
+	}
+	if len(class.sources) == 0 {
+		// A class without a backlog starves no other.
+		class.consecutiveCount = 0
 	}
 }

@@ -282,14 +282,7 @@ func TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit(t *testing.T) {
 		start := time.Now()
 		_, err := fetchBody(listener.connect(), "20")
 		require.NoError(t, err)
-		delay := time.Since(start)
-		require.Less(t, delay, 20*time.Millisecond)
-
-		var violation error
-		if delay > 2*time.Millisecond {
-			violation = fmt.Errorf("reads of history delayed the request by %s, expected at most its own turn", delay)
-		}
-		knownbug.ExpectFailure(t, "SE70", violation)
+		require.LessOrEqual(t, time.Since(start), 2*time.Millisecond)
 	})
 }
 

@@ -40,9 +40,6 @@ const (
 	// displacementTimeout bounds the wait of Accept for one of them to end.
 	displacementTimeout = 100 * time.Millisecond
 
-	// maxWaitingSmallReads bounds those that precede another request at RequestsPerSecond. With 1, pollers would starve them.
-	maxWaitingSmallReads = 16
-
 	// Beyond maxBlockedWrites, a connection is reset once its client has read nothing for maxOverloadWriteTime.
 	maxBlockedWrites     = 1024
 	maxOverloadWriteTime = 300 * time.Millisecond
@@ -72,7 +69,7 @@ type Options struct {
 	RequestsPerSecond int
 	// IsDeferrable selects the requests that wait behind all others at that rate.
 	IsDeferrable func(*http.Request) bool
-	// IsSmallRead selects those of the other requests that wait in a queue of their own.
+	// IsSmallRead selects those of the other requests that wait behind the rest, but before the deferrable ones.
 	IsSmallRead func(*http.Request) bool
 	// Workers are charged for the I/O of large requests and responses.
 	Workers *Workers
@@ -86,12 +83,9 @@ type Server struct {
 	options Options
 	origin  time.Time
 	// The limiters are separate, because accepts are sequential and would each wait behind all requests.
-	requestLimiter, acceptLimiter *rate.Limiter
-	// requestQueue holds the requests that are neither deferrable nor small reads, such as those for latest values.
-	requestQueue *fairQueue
-	// A deferrable request holds deferralSlot while it waits for requestLimiter, so that at most one precedes any other request.
-	// A small read holds one of smallReadSlots likewise.
-	deferralSlot, smallReadSlots, refusalSlots *semaphore.Weighted
+	acceptLimiter *rate.Limiter
+	requestQueue  *fairQueue
+	refusalSlots  *semaphore.Weighted
 
 	connectionSlots slotpool.Pool
 	// connectionEnded wakes Accept. Only Accept uses hasDisplacementTimedOut.
@@ -116,12 +110,11 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	}
 	s := &Server{
 		Listener: listener, options: options, origin: time.Now(), connections: map[*Connection]struct{}{},
-		deferralSlot: semaphore.NewWeighted(1), refusalSlots: semaphore.NewWeighted(maxPendingRefusals),
-		smallReadSlots: semaphore.NewWeighted(maxWaitingSmallReads), connectionEnded: make(chan struct{}, 1),
+		refusalSlots: semaphore.NewWeighted(maxPendingRefusals), connectionEnded: make(chan struct{}, 1),
 	}
 	if limit := options.RequestsPerSecond; limit > 0 {
-		s.requestLimiter, s.acceptLimiter = rate.NewLimiter(rate.Limit(limit), 1+limit/100), rate.NewLimiter(rate.Limit(limit), 1+limit/100)
-		s.requestQueue = newFairQueue(s.requestLimiter)
+		s.acceptLimiter = rate.NewLimiter(rate.Limit(limit), 1+limit/100)
+		s.requestQueue = newFairQueue(rate.NewLimiter(rate.Limit(limit), 1+limit/100))
 	}
 	server := &http.Server{
 		Handler: s, MaxHeaderBytes: maxHeadBytes - headSlackBytes, ReadTimeout: readTimeout,
@@ -152,7 +145,7 @@ func (s *Server) getUptime() time.Duration { return time.Since(s.origin) + 1 }
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if s.requestLimiter != nil && s.waitForRate(r) != nil {
+	if s.requestQueue != nil && s.waitForRate(r) != nil {
 		panic(http.ErrAbortHandler)
 	}
 	GetConnection(r.Context()).unchargedCPUTime.Store(0)
@@ -160,20 +153,13 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) waitForRate(r *http.Request) error {
-	var slots *semaphore.Weighted
+	class := latestClass
 	if s.options.IsDeferrable != nil && s.options.IsDeferrable(r) {
-		slots = s.deferralSlot
+		class = deferrableClass
 	} else if s.options.IsSmallRead != nil && s.options.IsSmallRead(r) {
-		slots = s.smallReadSlots
+		class = smallReadClass
 	}
-	if slots == nil {
-		return s.requestQueue.waitForToken(r.Context(), slotpool.GetSource(GetConnection(r.Context())))
-	}
-	if err := slots.Acquire(r.Context(), 1); err != nil {
-		return err
-	}
-	defer slots.Release(1)
-	return s.requestLimiter.Wait(r.Context())
+	return s.requestQueue.waitForToken(r.Context(), class, slotpool.GetSource(GetConnection(r.Context())))
 }
 
 // Accept refuses connections beyond MaxConnections at once, so that clients fail over instead of
