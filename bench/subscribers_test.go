@@ -141,7 +141,7 @@ func computeChecksum(packed []byte) uint32 {
 func (f *gatewayFixture) computeMultiproofChecksum(number int, pairs []int) uint32 {
 	var proof []byte
 	for _, word := range f.expected[number].tree.Multiproof(pairs) {
-		proof = append(proof, word[:]...)
+		proof = base64.StdEncoding.AppendEncode(proof, word[:])
 	}
-	return computeChecksum(proof)
+	return crc32.ChecksumIEEE(proof)
 }

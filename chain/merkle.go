@@ -99,10 +99,50 @@ func (t *ResultTree) Multiproof(pairIDs []int) []Hash {
 	for _, position := range positions {
 		proof = append(proof, t.groups[position][:]...)
 	}
+	t.visitSiblings(positions, func(level, position int) {
+		proof = append(proof, t.prices[level][position], t.details[level][position])
+	})
+	return proof
+}
+
+// ListWords returns every word that a multiproof of t can hold. It requires format 2.
+func (t *ResultTree) ListWords() []Hash {
+	words := append(make([]Hash, 0, 1+8*len(t.groups)), encodeCountWord(len(t.groups)))
+	for index := range t.groups {
+		words = append(words, t.groups[index][:]...)
+	}
+	for level, prices := range t.prices {
+		for position := range prices {
+			words = append(words, prices[position], t.details[level][position])
+		}
+	}
+	return words
+}
+
+// LocateMultiproof returns the index in ListWords of each word of Multiproof. They are the same in every round of one committee.
+func (t *ResultTree) LocateMultiproof(pairIDs []int) []int32 {
+	positions, indexes := listGroups(pairIDs), []int32{0}
+	for _, position := range positions {
+		first := int32(1 + len(group{})*position)
+		indexes = append(indexes, first, first+1, first+2)
+	}
+	levelStarts := []int{1 + len(group{})*len(t.groups)}
+	for level, prices := range t.prices {
+		levelStarts = append(levelStarts, levelStarts[level]+2*len(prices))
+	}
+	t.visitSiblings(positions, func(level, position int) {
+		first := int32(levelStarts[level] + 2*position)
+		indexes = append(indexes, first, first+1)
+	})
+	return indexes
+}
+
+// visitSiblings visits, in the order of a multiproof, the nodes that prove the groups at positions. It overwrites positions.
+func (t *ResultTree) visitSiblings(positions []int, visit func(level, position int)) {
 	for level, prices := range t.prices {
 		for _, position := range positions {
 			if _, isKnown := slices.BinarySearch(positions, position^1); !isKnown && position^1 < len(prices) {
-				proof = append(proof, prices[position^1], t.details[level][position^1])
+				visit(level, position^1)
 			}
 		}
 		for index := range positions {
@@ -110,7 +150,6 @@ func (t *ResultTree) Multiproof(pairIDs []int) []Hash {
 		}
 		positions = slices.Compact(positions)
 	}
-	return proof
 }
 
 // listGroups returns the distinct groups of pairIDs, in increasing order.

@@ -21,9 +21,10 @@ type encodedRound struct {
 	getEntityTags func() *[stale + 1][]string
 	getFrame      func() []byte
 	// getHeaderJSON and getWholeJSON return objects without their closing brace.
-	getHeaderJSON func() []byte
-	getWholeJSON  func() []byte
-	getTree       func() *chain.ResultTree
+	getHeaderJSON   func() []byte
+	getWholeJSON    func() []byte
+	getTree         func() *chain.ResultTree
+	getEncodedWords func() []encodedWord
 	// compactAlone needs no base. compactDelta needs the parent's results, and is nil if those were not cached or have other pairs.
 	compactAlone, compactDelta *compactRound
 	// getPairTable returns the slots of getPairJSON.
@@ -37,7 +38,7 @@ type encodedRound struct {
 }
 
 func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRound {
-	return &encodedRound{
+	e := &encodedRound{
 		Round: round, committee: committee, compactAlone: newCompactRound(round, nil),
 		getEntityTags: sync.OnceValue(func() *[stale + 1][]string {
 			hash := round.Header.Hash()
@@ -51,6 +52,8 @@ func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRou
 		}),
 		getPairTable: sync.OnceValue(func() []atomic.Pointer[[]byte] { return make([]atomic.Pointer[[]byte], len(committee.Pairs)) }),
 	}
+	e.getEncodedWords = sync.OnceValue(func() []encodedWord { return encodeWords(e.getTree()) })
+	return e
 }
 
 // getPairJSON returns a pair's result with its Merkle path, as a JSON object. Concurrent first
@@ -79,7 +82,7 @@ func (e *encodedRound) getPairJSON(pairIndex int) []byte {
 func (e *encodedRound) encodeParts(selected representation) {
 	switch {
 	case selected.isCompact(e) && selected.needsMultiproof(e):
-		e.getTree()
+		e.getEncodedWords()
 		return
 	case selected.isCompact(e):
 		// A stream of history sends each round but its first against the parent.

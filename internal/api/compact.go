@@ -90,28 +90,43 @@ func (u *subscriber) writeCompactResults(body *bodyWriter, round *encodedRound) 
 		return true
 	}
 
-	if u.pairIDCommitteeHash != round.Header.CommitteeHash {
-		u.pairIDCommitteeHash, u.pairIDs = round.Header.CommitteeHash, nil
-		for _, pair := range u.selected.pairs {
-			if index := round.committee.FindPair(pair); index >= 0 {
-				u.pairIDs = append(u.pairIDs, round.committee.PairID(index))
-			}
-		}
+	if u.proofCommitteeHash != round.Header.CommitteeHash {
+		u.proofCommitteeHash, u.proofIndexes = round.Header.CommitteeHash, round.locateMultiproof(u.selected.pairs)
 	}
-	if len(u.pairIDs) == 0 {
+	if u.proofIndexes == nil {
 		return false
 	}
 	body.writeText("event: multiproof\ndata: ")
-	// Three words need no padding.
-	var words [3 * len(chain.Hash{})]byte
-	text := make([]byte, 0, base64.StdEncoding.EncodedLen(len(words)))
-	for chunk := range slices.Chunk(round.getTree().Multiproof(u.pairIDs), 3) {
-		size := 0
-		for index := range chunk {
-			size += copy(words[size:], chunk[index][:])
-		}
-		body.writeBytes(base64.StdEncoding.AppendEncode(text, words[:size]))
+	words := round.getEncodedWords()
+	for _, index := range u.proofIndexes {
+		body.writeBytes(words[index][:])
 	}
 	body.writeText("\n")
 	return true
+}
+
+// encodedWord is a word of a multiproof in base64. With its own padding, it is encoded once for all subscribers.
+type encodedWord [44]byte
+
+func encodeWords(tree *chain.ResultTree) []encodedWord {
+	words := tree.ListWords()
+	encoded := make([]encodedWord, len(words))
+	for index := range words {
+		base64.StdEncoding.Encode(encoded[index][:], words[index][:])
+	}
+	return encoded
+}
+
+// locateMultiproof returns the indexes of the words that prove the listed ones of pairs, or nil if e lists none.
+func (e *encodedRound) locateMultiproof(pairs []string) []int32 {
+	var pairIDs []int
+	for _, pair := range pairs {
+		if index := e.committee.FindPair(pair); index >= 0 {
+			pairIDs = append(pairIDs, e.committee.PairID(index))
+		}
+	}
+	if pairIDs == nil {
+		return nil
+	}
+	return e.getTree().LocateMultiproof(pairIDs)
 }

@@ -3,6 +3,7 @@ package api_test
 import (
 	"encoding/base64"
 	"encoding/json"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -29,8 +30,10 @@ func (s eventStream) readPackedEvent(t *testing.T) (kind string, packed []byte, 
 		case field == "event":
 			kind = value
 		case field == "data" && kind != "" && packed == nil:
-			packed, err = base64.StdEncoding.DecodeString(value)
-			require.NoError(t, err)
+			for _, part := range regexp.MustCompile(`[^=]+=*`).FindAllString(value, -1) {
+				packed, err = base64.StdEncoding.AppendDecode(packed, []byte(part))
+				require.NoError(t, err)
+			}
 		case field == "data":
 			require.NoError(t, json.Unmarshal([]byte(value), &round))
 			return kind, packed, round

@@ -47,9 +47,11 @@ type subscriber struct {
 	writtenAt time.Time
 	// baseHeight is that of the last compact results that were sent, or 0.
 	baseHeight uint64
-	// pairIDs are those of the selected pairs that the committee with pairIDCommitteeHash lists.
-	pairIDs             []int
-	pairIDCommitteeHash chain.Hash
+	// proofIndexes locate the multiproof of the selected pairs in each round of the committee with proofCommitteeHash.
+	proofIndexes       []int32
+	proofCommitteeHash chain.Hash
+	// urgentContext is the request's, marked once. Garbage from 10,000 subscribers would start a collection during their round.
+	urgentContext context.Context
 }
 
 // serveStream turns a 503 into a comment for an EventSource, which would never reconnect after that status.
@@ -69,7 +71,7 @@ func (s *Server) serveStream(w http.ResponseWriter, r *request) error {
 func (s *Server) runStream(w http.ResponseWriter, r *request) error {
 	stream := subscriber{
 		server: s, writer: w, selected: r.getRepresentation(), from: r.getRoundBound("from"), minRound: r.getRoundBound("min_round"),
-		revision: s.store.GetRevision(),
+		revision: s.store.GetRevision(), urgentContext: httpserver.MarkUrgent(r.Context()),
 	}
 	stream.selected.acceptsCompact = acceptsCompact(r.Header)
 	if r.query.Has("from") {
@@ -146,9 +148,10 @@ func (u *subscriber) sendRounds(ctx context.Context) error {
 // isAtRecentRound holds for a live stream, and for one that resumes after a short disconnection.
 func (u *subscriber) isAtRecentRound() bool { return u.from == 0 || u.server.isRecent(u.from) }
 
+// prioritizeSteps takes the context of the request.
 func (u *subscriber) prioritizeSteps(ctx context.Context) context.Context {
 	if u.isAtRecentRound() {
-		return httpserver.MarkUrgent(ctx)
+		return u.urgentContext
 	}
 	return ctx
 }

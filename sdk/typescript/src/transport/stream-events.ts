@@ -16,10 +16,11 @@ export interface StreamEvent {
   packed?: PackedResults;
 }
 
+/** Takes one or more padded parts, such as the words of a multiproof. */
 function decodeBase64(text: string): Uint8Array {
   let characters: string;
   try {
-    characters = atob(text);
+    characters = text.replace(/[^=]+=*/g, (part) => atob(part));
   } catch {
     throw new UnverifiableError("the results of a stream event are not base64");
   }
