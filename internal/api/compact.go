@@ -11,7 +11,8 @@ import (
 	"github.com/pico-markets/oracle/chain"
 )
 
-// multiproofPairRatio pairs of compact results take as many bytes as one pair adds to a multiproof (journal/compact-stream.md).
+// A selection of up to one pair in multiproofPairRatio gets a multiproof. A larger one would be over twice the size of all
+// compact results (journal/compact-stream.md).
 const multiproofPairRatio = 128
 
 // acceptsCompact reports whether the client of a stream decodes compact results.
@@ -50,7 +51,7 @@ func (r representation) isCompact(round *encodedRound) bool {
 	return r.acceptsCompact && round.Header.FormatVersion != chain.Format1 && (r.isBinary || round.IsCertified())
 }
 
-// needsMultiproof reports whether the proof of the selected pairs is smaller than all compact results of round.
+// needsMultiproof reports whether r selects few enough of the pairs of round.
 func (r representation) needsMultiproof(round *encodedRound) bool {
 	return r.pairs != nil && len(r.pairs)*multiproofPairRatio <= len(round.Results)
 }
