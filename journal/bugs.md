@@ -51,7 +51,6 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP235](bug-OP235-answer-before-queued-votes.md) | an override drops a round that only a paused member's sockets hold | open. Proposed as an assumption: after an accepted loss, a round stays in the chain only if a responding member or a restore supplies it. Otherwise it is `unknown`, and never gets another value. | `TestAcceptedLossOfTheNewestRoundMakesItAnOrphan` (`test/operations`) |
 | [OP301](recovery-without-forensics.md) | The documented rolling restart unprices pairs | partly fixed. With `oracle ok-to-stop`, no pair lost its bounds in 136 rounds at 4,000 pairs, but up to 74 thin pairs lost their firm price. In one of 99 small runs, one pair had no price for a round, which is not traced. | `TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice` (`test`) |
 | [OP304](recovery-without-forensics.md) | A restart waits for absent members | open. A quorum that lacks a member waits 2 s for it after a power loss, which skips rounds at periods below 2 s. | None |
-| [SE70](bug-SE70-small-reads-delay-latest-price.md) | Small reads of history delayed a validator's latest price | partly fixed. At a validator's request limit, reads of history still delay the latest price by up to 17 ms; the test marks that as an expected failure | `TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit` (`internal/api/httpserver`), and those of CL71 |
 | [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | open. Proposed as an assumption: the onset is the same input as a freeze of the other vendors before a move, so that round is not firm. | `TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound` (`internal/feed`) |
 | [SO73](bug-SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | open. Proposed as an assumption: a healthy market gives the same input: two quiet books with a new order beside a wrong vendor. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [SO83](bug-SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | open. In a trend, 125 of 130 reports beside a noisy vendor are not firm. | `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
@@ -358,6 +357,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SE52](bug-SE52-full-disk-clears-fork-alarm.md) | a restart cleared a node's fork alarm that was raised on a full disk | fixed | `TestForkOnAFullDiskSurvivesARestart` (`internal/store`) |
 | [SE60](bug-SE60-starting-gateway-denies-delivery.md) | a starting gateway said that no upstream had delivered a round | fixed | `TestCaughtUpGatewayNamesTheRoundThatItWaitsFor` (`internal/gateway`) |
 | [SE61](bug-SE61-longer-branch-raises-no-alarm.md) | validators of the longer branch raised no fork alarm | fixed | `TestLongerBranchComparesTheTipOfALaggingMember` (`internal/node`), [the successor of OldDisksOnAQuorumRaiseTheAlarmOnEveryValidator](replaced-tests-recovery.md) (`test`) |
+| [SE70](bug-SE70-small-reads-delay-latest-price.md) | Small reads of history delayed a validator's latest price | fixed | `TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit`, `TestSaturatedClassLeavesASixteenthToTheLaterOnes` (`internal/api/httpserver`) |
 | [SE71](bug-SE71-displacement-refuses-burst.md) | At the connection limit, a burst from a second address got 503 | fixed | `TestBurstWaitsOnceForDisplacedConnections` (`internal/api/httpserver`) |
 | [SE72](bug-SE72-unreadable-store-reports-success.md) | offline commands report success while round files are unreadable | fixed | [the successor of LatestHeaderIsAnErrorWhileTheNewestRoundsAreUnreadable](replaced-tests-recovery.md), `TestRestoreReadsBackTheRoundsThatItHasFetched`, `TestRestoreFailsIfARepairedRoundCannotBeReadBack` (`internal/home/restore`), `TestLatestHeaderBeforeUnreadableRoundsIsAnError` (`internal/store`) |
 | [SE100](bug-SE100-pruned-rounds-block-transcripts.md) | A gateway did not backfill up to 15 transcripts that its upstream served | fixed | `TestTranscriptsFromTheCheckpointOfAnEndpointFollowPrunedOnes` (`client`) |
