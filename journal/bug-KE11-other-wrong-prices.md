@@ -1,6 +1,6 @@
 # KE11: two wrong vendors, late vendors, dispersion and last trades
 
-- **State:** proposed as an assumption, which needs an independent check. Dispersed venues are fixed. A healthy market gives the same input: two right vendors and a wrong one, or no move after the last trade.
+- **State:** assumption, checked by an independent model-made [review](review-bounds-and-restarts.md). Dispersed venues are fixed. A healthy market gives the same input: two right vendors and a wrong one, or no move after the last trade.
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestBoundsCoverDispersedVenues`, `TestAmbiguousInputsSetNoWrongPrice`, `TestKnownLastTradesMissALaterMove`
 

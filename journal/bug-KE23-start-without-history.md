@@ -1,6 +1,6 @@
 # KE23: a start without history unprices quiet pairs
 
-- **State:** proposed as an assumption, which needs an independent check. Books without an order since a first start are the same input as frozen ones, so the member abstains.
+- **State:** assumption, checked by an independent model-made [review](review-bounds-and-restarts.md). Books without an order since a first start are the same input as frozen ones, so the member abstains.
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestAmbiguousInputsLeaveAHealthyPairPriced`
 

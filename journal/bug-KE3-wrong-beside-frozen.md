@@ -1,6 +1,6 @@
 # KE3: one wrong vendor beside a frozen one sets the price
 
-- **State:** proposed as an assumption, which needs an independent check. The random case is fixed, and the age shows the rest. A healthy market gives the same input: one busy book and two quiet ones at a constant price.
+- **State:** assumption, checked by an independent model-made [review](review-bounds-and-restarts.md). The random case is fixed, and the age shows the rest. A healthy market gives the same input: one busy book and two quiet ones at a constant price.
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestAmbiguousInputsSetNoWrongPrice`
 

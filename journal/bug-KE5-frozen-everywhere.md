@@ -1,6 +1,6 @@
 # KE5: a pair that is frozen at every vendor stays priced
 
-- **State:** proposed as an assumption, which needs an independent check. The age shows the silence. A healthy market gives the same input: a quiet pair between two orders.
+- **State:** assumption, checked by an independent model-made [review](review-bounds-and-restarts.md). The age shows the silence. A healthy market gives the same input: a quiet pair between two orders.
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestAmbiguousInputsSetNoWrongPrice`
 

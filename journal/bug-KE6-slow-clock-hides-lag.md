@@ -1,6 +1,6 @@
 # KE6: a slow clock hides the lag of two streams
 
-- **State:** proposed as an assumption, which needs an independent check. A healthy market gives the same input: two timely vendors, a right clock, and one wrong vendor.
+- **State:** assumption, checked by an independent model-made [review](review-bounds-and-restarts.md). A healthy market gives the same input: two timely vendors, a right clock, and one wrong vendor.
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestAmbiguousInputsSetNoWrongPrice`
 

@@ -1,6 +1,6 @@
 # KE7: a depeg multiplies a quote by the wrong rate
 
-- **State:** proposed as an assumption, which needs an independent check. One of two seeds is fixed. A healthy market gives the same input: a move of the asset at a constant rate, with at most one wrong vendor.
+- **State:** open, by an independent model-made [review](review-bounds-and-restarts.md). With one vendor of a rate down for an hour, the other sets a firm price 11% off, with an evidence age of 1 s. The case of two frozen rates has two wrong vendors, and is an assumption.
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestKnownActiveBooksFollowAFrozenRate`, `TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote`
 

@@ -1,8 +1,8 @@
 # KE8: vendors that freeze just before a sample outvote a move
 
-- **State:** proposed as an assumption, which needs an independent check. A repeated move is fixed. Books that were updated within a second still ignore a threefold jump or a flapping vendor. A healthy market gives the same input: an outlier just before the sample.
+- **State:** open, by an independent model-made [review](review-bounds-and-restarts.md). Two books that froze a second ago ignore a threefold fall at the right vendor, and the price is firm. The same input with an outlier is not healthy, and wide bounds would be right in both.
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestAmbiguousInputsSetNoWrongPrice`, `TestWildOutliersInOnePairLeaveBusyBooksPriced`
+- **Test:** `TestKnownBooksThatHaveJustFrozenIgnoreAThreefoldFall`, `TestWildOutliersInOnePairLeaveBusyBooksPriced`
 
 Supporters now need a new order since the dissent. Without the two exemptions, one vendor with wild outliers unprices the network.
 

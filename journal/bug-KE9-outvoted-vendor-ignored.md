@@ -1,6 +1,6 @@
 # KE9: a vendor that is wrong on many pairs cannot show a real move
 
-- **State:** proposed as an assumption, which needs an independent check. The case has no firm price, but its bounds miss the market. A healthy market gives the same input: two quiet books beside a vendor that stays wrong.
+- **State:** assumption, checked by an independent model-made [review](review-bounds-and-restarts.md). The case has no firm price, but its bounds miss the market. A healthy market gives the same input: two quiet books beside a vendor that stays wrong.
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestAmbiguousInputsSetNoWrongPrice`
 

@@ -1,6 +1,6 @@
 # SO211: frozen replicas outvote a quiet book after a start without history
 
-- **State:** proposed as an assumption, which needs an independent check. A healthy market gives the same input: two right vendors and a wrong one, each with three orders.
+- **State:** open, by an independent model-made [review](review-bounds-and-restarts.md). Two frozen vendors beside a right one set a firm price 20% off. The same input with a wrong vendor is not healthy, and wide bounds would be right in both.
 - **Found by:** an independent tester (a model)
 - **Test:** `TestKnownFrozenReplicasOutvoteAsManyRightBooks`
 

@@ -1,6 +1,6 @@
 # SO61: one polled vendor that turns wrong unprices every pair for a round
 
-- **State:** proposed as an assumption, which needs an independent check. The onset is the same input as a freeze of the other vendors before a move, so that round is not firm.
+- **State:** assumption, checked by an independent model-made [review](review-bounds-and-restarts.md). The onset is the same input as a freeze of the other vendors before a move, so that round is not firm.
 - **Found by:** a developer (a model), with `scenarios/market-vendor-faults.toml`
 - **Test:** `TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound`
   the remainder is `TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound` (`internal/feed`)

@@ -1,6 +1,6 @@
 # SO73: an outlier of under 50 bps revives frozen books
 
-- **State:** proposed as an assumption, which needs an independent check. A healthy market gives the same input: two quiet books with a new order beside a wrong vendor.
+- **State:** assumption, checked by an independent model-made [review](review-bounds-and-restarts.md). A healthy market gives the same input: two quiet books with a new order beside a wrong vendor.
 - **Found by:** an independent tester (a model)
 - **Test:** `TestAmbiguousInputsSetNoWrongPrice`
 

@@ -14,3 +14,5 @@
 | `TestKnownGatewayDoesNotResumeAfterAHaltBeyondTheAgeLimit` | `TestRunningGatewayDoesNotExtendAnExpiredChain`, which has the same input |
 | `TestKnownEarlyRoundLooksFreshToANodeThatReceivesItLate` | `TestEarlyRoundEqualsATimelyOneForANodeThatReceivesItLate` |
 | The two weekend cases of `deploy/alerts_test.yml` | One case with certified reasons |
+
+An independent model-made [review](review-bounds-and-restarts.md) has checked this file against the changed assertions, and found no weaker test.

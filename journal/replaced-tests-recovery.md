@@ -23,3 +23,16 @@ The faults stay. Their expected result changed from "the log is recognized" or "
 Two things are weaker. `TestStatusReportsAStalledWriteOfTheLog` sets the start time of a write, because the files on which its predecessors blocked a real one are gone.
 The tests that lose logs on a third of the weight have a `max_clock_skew` of 1 s (`TestDiskFaults...` in `test`) or 2 s (`recovery_test.go` in `test/operations`), because such a loss costs twice that time.
 The flag `-default-skew` gives them the default of 15 s, which every other test has.
+
+## Further tests of fixed bugs
+
+| Deleted tests | Now covered by |
+|---|---|
+| `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` | `TestHomeBackupStartsAValidatorWithAPolicySeedsAndALinkedKey`, with the same assertions |
+| `TestLogThatAVolumeHasHiddenIsLost`, `TestStandbyCopyFromBeforeTheLaunchIsLostAfterIt`, `TestMirrorOfAnEarlierKeyLosesNoInitialLog`, `TestCloseChangesTheModificationSecondOfEveryLogFile` | Each fault leaves an old log: `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer`, `TestHomeThatIsFirstCopiedAfterTheLaunchTimeKeepsItsLog` |
+| `TestUnusedLegacyLogIsIntactOnlyBeforeRound1` | `TestInitialLogOfTheFirstReleasesIsIntactAfterTheLaunchTime` |
+| `TestUnreadableMirrorLosesTheLogOnlyWhileTheErrorLasts` | The mirror is gone: `TestUnreadableWatermarkLosesTheLogOnlyWhileTheErrorLasts` |
+| `TestOpenOfAConfirmedLogEndsTheDeclarationOfAMove`, `TestOnlyAnUndeclaredCopyIsAPossibleBackup`, `TestLegacyLogOverAnUnusedLogIsAPossibleBackup`, `TestCopyOverAnOlderLogInheritsNoDeclaration` | `TestSnapshotsOfAllHomesMakeTheLaterRoundsUnknown` |
+| `TestOverrideIsRefusedWhileAURLCannotReadItsNewestRounds`, `TestOverrideIsRefusedWhileAURLIsWritingALaterRound`, `TestOverrideIsRefusedWhileAURLIsWritingACommittee`, `TestOverrideIsRefusedByAURLOfAnEarlierRelease`, `TestOverrideIsRefusedWhileAURLHangsInAWriteOfItsLog`, `TestOverrideIsRefusedWhileAURLHangsInTheConfirmationOfItsLog` | `TestAcceptedLossOfTheNewestRoundMakesItAnOrphan` |
+
+An independent model-made [review](review-bounds-and-restarts.md) has checked this file against the changed assertions. It found no further weaker test, and ran the loss of disks with the default skew.

@@ -35,3 +35,26 @@ A new process signs nothing in a round that was ticked before it was answered. T
 
 Two handover tests of `replica` now stop the new members after the second approval, because an earlier stop drops the change.
 `TestKnownSlowEntriesFailAnHonestLeader` (`cmd/oracle-sim`) needed a rare draw, and is now `TestSlowEntriesAndPacketLossMissNoDeadline`; [KP21](bug-KP21-minor-protocol-limits.md) stays open.
+
+## Further tests of fixed bugs
+
+| Deleted tests | Now covered by |
+|---|---|
+| `TestLogOfAnotherKeyIsLost` | `TestLostLogLastsUntilTheChainHasPassedTheTickedRounds` (`signing`), with a foreign log |
+| `TestOwnCommitThatTheLogLacksProvesALossAtThePriceHeight`, `TestOnlyAnUnloggedVoteWithTheOwnSignatureProvesALoss` | `TestCommitIsUnknownUntilTheRoundOfALostOrCopiedLogIsPublished`, `TestMemberWithARolledBackDiskAdoptsItsOwnVotes` (`replica`) |
+| `TestNodeIsRecoveredOnlyPastTheRoundsThatItMayHaveServed` | `TestNodeThatLostAServedRoundIsNotRecoveredWithoutIt`, `TestNodeThatLostAServedRoundIsNotRecoveredByItsUncertifiedBase` (`replica`) |
+| `TestMemberVotesOnlyAboveItsCheckpoint` | `TestOldLogsDoNotVoteBelowTheCheckpoint` (`replica`), `TestNothingIsSignedBelowTheCheckpointOrWithoutHistory` (`signing`) |
+| `TestOneCopiedLogDoesNotDelayABareQuorum`, `TestHostMoveDoesNotWaitForTheMembersOfAPastPendingChange` | `TestAQuorumMovesAfterACrashWhileTheOtherMemberIsDown` (`test/operations`), `TestPowerLossResumesWithABareQuorum` (`test`) |
+| `TestOverrideOfALostRoundDropsTheLogOfItsBranch`, `TestRecordsOfAnotherBranchAreDropped` | `TestLogOfAnotherBranchIsNotReplayed` (`signing`), `TestHolderOfDroppedRoundsTruncatesAndRejoins` |
+| `TestOverrideEndsWithItsStart`, `TestRestartAfterTheOverriddenRoundNeedsNoOverride` | `TestMemberWithALostLogEntersOnlyRestartsOfTheAcceptedCommittee`, `TestLossThatAVoteHasEndedDoesNotReturnWithTheNextStart` (`signing`) |
+| `TestPausedMemberNeitherForksNorHaltsAnOverride`, `TestOverdueRoundIsConfirmedByABareQuorum`, `TestConfirmationsExpireDuringAPause`, `TestBufferedMessagesOfADroppedBranchDoNotHaltAnOverride`, `TestBufferedCertificateOfAnOpenConnectionDoesNotHaltAnOverride` | `TestMemberThatReturnsAroundAnAcceptedLossNeitherForksNorHalts` |
+| `TestOldLogsOnAQuorumDoNotCountTheAnswerOfAMemberWithoutItsDisk`, `TestPossibleBackupWaitsForAPendingMemberWithLostVotes` | `TestSnapshotsOfAnyShareGiveOneValuePerRound`, `TestFixedSeeds` |
+
+## Review
+
+An independent model-made [review](review-bounds-and-restarts.md) has checked this file against the changed assertions and the simulator's checker.
+
+- `TestWaitReasonNamesTheRoundsThatALaggingMemberLacks` (OP61) had no successor, and is restored in `replica`.
+- The weaker limits above follow from the fence. Each needs a quorum that depends on a restarting member, so none can be restored without voting while fenced.
+- These changes were not listed. Reveals are larger in format 2, so two tests of `broadcast` and one of `replica/limits_test.go` have other sizes and times, in proportion.
+  The test of a faulty leader in `adversary` searches up to 30 seeds for one. KP21 is open without a reproduction.

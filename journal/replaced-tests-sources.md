@@ -20,3 +20,10 @@ Under their old names:
 - `TestSampleCombinesLiveSources`, `TestSupersededQuoteConfirmsOnlyASmallMove`, `TestMaxSpreadOfASourceAppliesOnlyToItsBooks`, `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit`, `TestConfigurationOverridesThePolicyFile` and `TestThinConvertedQuotesAreNotMultipliedByALaterRate` have new expected values, mostly because a local limit no longer makes a price firm.
 - The safety model lets a book that froze before a rise still bound the price from below, and likewise for a fall. That is weaker than before.
 - **Coverage limits that fusion misses** are bounded expected failures of [SO280](bug-SO280-fewer-firm-reports.md). The healthy market's limit on excused abstentions became a floor on its overall share.
+
+An independent model-made [review](review-bounds-and-restarts.md) has checked this file against the diff of every changed test.
+
+- `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` expected no price on both sides of `max_spread_bps`, so it no longer tested that limit. It now checks the estimates, and has a case above the limit.
+- What remains of KE8 had no expected failure. It is now `TestKnownBooksThatHaveJustFrozenIgnoreAThreefoldFall`.
+- `TestHistoryIsSavedBetweenRounds` still forbids a save during a round, and `TestPostponedSaveIsNoEvidence` still starts from a file that is five minutes old. Both are as strict as before.
+- The coverage limits of SO280 and the safety model remain weaker. No limit on a wrong price was raised.

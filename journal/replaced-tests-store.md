@@ -12,3 +12,5 @@
 | `TestStartReadsAllRoundsOnlyWithoutALinkRecord` | The history tree replaces `linked-history` | `TestStartReadsAllRoundsOnlyWithoutAHistoryTree` |
 | `TestKnownForgedRunBeforeADamagedRoundIsServedUntilTheRepair` | Fixed (KE14) | `TestForgedRunBeforeADamagedRoundIsNotServed` |
 | `TestKnownReadOfALostCommitteeStartsNoRepair` | Fixed (KE25) | `TestReadOfALostCommitteeByItsHashStartsARepair` |
+
+An independent model-made [review](review-bounds-and-restarts.md) has checked this file against the changed assertions, and found no weaker test.
