@@ -12,7 +12,7 @@ from commit b981cbf9 to 8073372b. [The scripts](scripts/review-bounds-and-restar
 | **A gateway stayed stale** after two truncations, if the second built on rounds that the first had dropped, and the gateway held one round between them | `TestGatewayFollowsARestartOnRoundsThatAnEarlierRestartHadDropped`, `two_snapshots` | Fixed. Those rounds were no conflict, so nothing looked for the later restart |
 | The new `doctor` says that a running validator of 9cdf2d5 has no prices | `upgrade` | The manual says to use the old binary until the restart |
 
-A wrong guess: the first 8 runs of the first finding held, which looked like a property of the protocol. They had rolled back only `data/`, and `admin/addresses.json` still named the new member.
+A wrong guess: the first 8 runs of the first finding held, which looked like a property of the protocol. Their new member had connected before the snapshots, so the old homes dialed it.
 
 ## The manual
 
