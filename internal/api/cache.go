@@ -22,10 +22,13 @@ type encodedRound struct {
 	getEntityTags func() *[stale + 1][]string
 	getFrame      func() []byte
 	// getHeaderJSON and getWholeJSON return objects without their closing brace.
-	getHeaderJSON func() []byte
-	getWholeJSON  func() []byte
-	getTree       func() *chain.ResultTree
-	getEncoder    func() *evm.Encoder
+	getHeaderJSON   func() []byte
+	getWholeJSON    func() []byte
+	getTree         func() *chain.ResultTree
+	getEncoder      func() *evm.Encoder
+	getEncodedWords func() []encodedWord
+	// compactAlone needs no base. compactDelta needs the parent's results, and is nil if those were not cached or have other pairs.
+	compactAlone, compactDelta *compactRound
 	// getPairTable returns the slots of getPairJSON.
 	getPairTable func() []atomic.Pointer[[]byte]
 	listingsJSON atomic.Pointer[[]byte]
@@ -37,11 +40,8 @@ type encodedRound struct {
 }
 
 func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRound {
-	getTree := sync.OnceValue(func() *chain.ResultTree {
-		return chain.NewResultTree(round.Header.FormatVersion, committee, round.Results)
-	})
-	return &encodedRound{
-		Round: round, committee: committee, getTree: getTree,
+	e := &encodedRound{
+		Round: round, committee: committee, compactAlone: newCompactRound(round, nil),
 		getEntityTags: sync.OnceValue(func() *[stale + 1][]string {
 			hash := round.Header.Hash()
 			return &[...][]string{fresh: {fmt.Sprintf(`W/"%x"`, hash[:8])}, stale: {fmt.Sprintf(`W/"%x-stale"`, hash[:8])}}
@@ -49,9 +49,14 @@ func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRou
 		getFrame:      sync.OnceValue(func() []byte { return schema.AppendFrame(nil, schema.FrameRound, round.Encode()) }),
 		getHeaderJSON: sync.OnceValue(func() []byte { return encodeOpenObject(chain.NewCertifiedHeader(round)) }),
 		getWholeJSON:  sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewRound(round, committee.Pairs)) }),
-		getEncoder:    sync.OnceValue(func() *evm.Encoder { return evm.NewEncoder(round, committee, getTree) }),
-		getPairTable:  sync.OnceValue(func() []atomic.Pointer[[]byte] { return make([]atomic.Pointer[[]byte], len(committee.Pairs)) }),
+		getTree: sync.OnceValue(func() *chain.ResultTree {
+			return chain.NewResultTree(round.Header.FormatVersion, committee, round.Results)
+		}),
+		getPairTable: sync.OnceValue(func() []atomic.Pointer[[]byte] { return make([]atomic.Pointer[[]byte], len(committee.Pairs)) }),
 	}
+	e.getEncodedWords = sync.OnceValue(func() []encodedWord { return encodeWords(e.getTree()) })
+	e.getEncoder = sync.OnceValue(func() *evm.Encoder { return evm.NewEncoder(round, committee, e.getTree) })
+	return e
 }
 
 // getPairJSON returns a pair's result with its Merkle path, as a JSON object. Concurrent first
@@ -79,6 +84,13 @@ func (e *encodedRound) getPairJSON(pairIndex int) []byte {
 // encodeParts fills the caches that selected will read.
 func (e *encodedRound) encodeParts(selected representation) {
 	switch {
+	case selected.isCompact(e) && selected.needsMultiproof(e):
+		e.getEncodedWords()
+		return
+	case selected.isCompact(e):
+		// A stream of history sends each round but its first against the parent.
+		e.selectCoding(e.Header.Height - 2).getFrame()
+		return
 	case selected.isBinary:
 		e.getFrame()
 	case selected.pairs == nil:
@@ -176,6 +188,7 @@ func (c *roundCache) encodeRound(revision uint64, round *chain.Round) (*encodedR
 	}
 	encoded := newEncodedRound(round, committee)
 	encoded.revision = revision
+	c.linkParent(encoded)
 	return encoded, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 )
@@ -44,6 +45,13 @@ type subscriber struct {
 	revision uint64
 	// writtenAt is the start of the last write.
 	writtenAt time.Time
+	// baseHeight is that of the last compact results that were sent, or 0.
+	baseHeight uint64
+	// proofIndexes locate the multiproof of the selected pairs in each round of the committee with proofCommitteeHash.
+	proofIndexes       []int32
+	proofCommitteeHash chain.Hash
+	// urgentContext is the request's, marked once. Garbage from 10,000 subscribers would start a collection during their round.
+	urgentContext context.Context
 }
 
 // serveStream turns a 503 into a comment for an EventSource, which would never reconnect after that status.
@@ -63,8 +71,9 @@ func (s *Server) serveStream(w http.ResponseWriter, r *request) error {
 func (s *Server) runStream(w http.ResponseWriter, r *request) error {
 	stream := subscriber{
 		server: s, writer: w, selected: r.getRepresentation(), from: r.getRoundBound("from"), minRound: r.getRoundBound("min_round"),
-		revision: s.store.GetRevision(),
+		revision: s.store.GetRevision(), urgentContext: httpserver.MarkUrgent(r.Context()),
 	}
+	stream.selected.acceptsCompact = acceptsCompact(r.Header)
 	if r.query.Has("from") {
 		stream.from = max(1, stream.from)
 	}
@@ -139,9 +148,10 @@ func (u *subscriber) sendRounds(ctx context.Context) error {
 // isAtRecentRound holds for a live stream, and for one that resumes after a short disconnection.
 func (u *subscriber) isAtRecentRound() bool { return u.from == 0 || u.server.isRecent(u.from) }
 
+// prioritizeSteps takes the context of the request.
 func (u *subscriber) prioritizeSteps(ctx context.Context) context.Context {
 	if u.isAtRecentRound() {
-		return httpserver.MarkUrgent(ctx)
+		return u.urgentContext
 	}
 	return ctx
 }
@@ -201,15 +211,20 @@ func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error)
 	}
 	ancestry := s.encodeWindow(round, u.selected)
 	if u.selected.isBinary {
-		if err := u.writeAndFlush(ancestry, round.getFrame()); err != nil || !u.selected.withTranscripts {
+		if err := u.writeAndFlush(ancestry, u.getFrame(round)); err != nil || !u.selected.withTranscripts {
 			return true, err
 		}
 		return true, u.sendTranscript(ctx, round.Header.Round, isBulk)
 	}
 	u.extendDeadline()
 	err = writeBuffered(u.writer, func(body *bodyWriter) {
-		body.writeText("id: " + strconv.FormatUint(round.Header.Round, 10) + "\ndata: ")
-		body.writeRound(round, u.selected, index, age, ancestry)
+		body.writeText("id: " + strconv.FormatUint(round.Header.Round, 10) + "\n")
+		selected := u.selected
+		if u.writeCompactResults(body, round) {
+			selected.pairs = []string{}
+		}
+		body.writeText("data: ")
+		body.writeRound(round, selected, index, age, ancestry)
 		body.writeText("\n\n")
 	})
 	if err != nil {

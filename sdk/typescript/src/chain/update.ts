@@ -6,11 +6,9 @@ import { decompressSignature, encodeKeyY } from "./bls.js";
 import { type Committee, encodeWeightedKey } from "./committee.js";
 import { encodeU16, encodeU32, encodeU64, encodeU8, hashKeccak } from "./encoding.js";
 import { encodeSummary, VOTE_KINDS } from "./header.js";
-import { encodeGroups, GROUP_LEAF_GETTERS, GROUP_SIZE } from "./results.js";
+import { encodeGroups, GROUP_LEAF_GETTERS, GROUP_SIZE, WORD_LENGTH } from "./results.js";
 import type { Round } from "./schema.js";
 import { computeRoot } from "./tree.js";
-
-const WORD_LENGTH = 32;
 
 /** Proves the results of some pairs in one round to a PriceVerifier. */
 export interface Update {
