@@ -183,7 +183,7 @@ func TestSubscribeAfterDeliversOnlySuccessorsOfItsParent(t *testing.T) {
 
 	uncertified := cloneRound(t, fork.Rounds[6])
 	uncertified.Certificate = fork.Rounds[5].Certificate
-	forging := startRoundsNode(t, fork, "/v1/stream", uncertified)
+	forging := startRoundsNode(t, network, "/v1/stream", uncertified)
 	subscription := newClient(t, network, client.Options{}, forging, recent.URL).SubscribeAfter(t.Context(), &parent.Header)
 	defer subscription.Close()
 	requireRoundsFrom(t, network, subscription, parent.Header.Round+1)

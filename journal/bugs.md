@@ -10,7 +10,6 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL103](bug-CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | open. At a validator's request limit, each history reader without keep-alive, as behind a default nginx, delays the latest price on a new connection by 1 ms. | expected failure: `TestKnownReadsOnNewConnectionsDelayOtherRequests` (`internal/api/httpserver`) |
 | [CL305](go-sdk-layers.md) | The last price of a pair that was delisted in format 1 is expensive | open. It loads every committee of version 1: 53 requests and 2.8 MB for 50 committees of 120 members. | `TestCostOfAReadIsIndependentOfTheLengthOfHistory` (`client`) |
 | [CO100](bug-CO100-waits-add-up.md) | with thin pairs and slow clocks, faulty members delay every round past its deadline | partly fixed. If most pairs need faulty members, which withhold commits and reveals, and the clocks are over 13 s behind, rounds are up to 1 s late, and the next can be skipped. | `TestWithheldRevealsOfMostPairsMissNoDeadlineWithSlowClocks`, `TestWaitsForCommitsAndRevealsDoNotAddUp`, and the expected failure `TestKnownWaitsForCommitsAndRevealsMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
-| [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | open. Proposed as an assumption: a key runs in one process at a time. With two, a starting member that cannot dial the original keeps the first that connects, and reports each process to the other. | `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestMemberThatMeetsTheCopyFirstKeepsOneProcessAndReportsBoth` (`internal/p2p`) |
 | [CO120](bug-CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/faulttest/sim`) |
 | [CO130](bug-CO130-three-waits-miss-the-deadline.md) | three waits added up, and the round missed its deadline | partly fixed. With clocks about 13 s or more behind, a round that waits for a commit, and then until the cutoff for reveals, still misses its deadline. | `TestPairGraceForRevealsEndsAtTheCutoff`, and the expected failure `TestKnownPairGraceAndCutoffMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
 | [CO131](bug-CO131-corrected-clock-counts-as-fast.md) | a corrected clock counts as fast until the observer restarts | partly fixed. A member whose clock stays over a period ahead reports no prices once the clocks of two thirds of the weight have each been that far ahead during that time. By reading, that ends with its correction or restart, or after 100 rounds for each further period of its lead. | `TestCorrectedClocksDoNotCountAsFast`, and the expected failure `TestKnownCorrectedClocksCountAsFastWhileTheOwnClockStaysAhead` (`internal/faulttest/sim`) |
@@ -18,26 +17,16 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO223](bug-CO223-delayed-statuses-hide-a-late-sample.md) | statuses that are all delayed hide a late sample | open. If every status since the members' start is delayed by over a period, a round can be priced from samples after its deadline. | expected failure: `TestKnownDelayOfEveryStatusSinceTheStartHidesALateSample` (`internal/faulttest/sim`) |
 | [CO300](leaders-under-attack.md) | One Byzantine member of 5% slows a LAN | open. The price age rose from about 150 ms to 600 to 1,150 ms on an overloaded machine. It is not traced. | None yet |
 | [HI8](bug-HI8-validator-lacks-the-base.md) | A validator whose checkpoint a restart has dropped lacks the base | open. Such a validator follows the restart only after `oracle restore`. | expected failure: `TestKnownValidatorWhoseCheckpointARestartHasDroppedNeedsARestore` (`internal/node`) |
-| [KE3](bug-KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | open. Proposed as an assumption: the random case is fixed, and the age shows the rest. A healthy market gives the same input: one busy book and two quiet ones at a constant price. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE5](bug-KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | open. Proposed as an assumption: the age shows the silence. A healthy market gives the same input: a quiet pair between two orders. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE6](bug-KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | open. Proposed as an assumption: a healthy market gives the same input: two timely vendors, a right clock, and one wrong vendor. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE7](bug-KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | open. Proposed as an assumption: one of two seeds is fixed. A healthy market gives the same input: a move of the asset at a constant rate, with at most one wrong vendor. | `TestKnownActiveBooksFollowAFrozenRate` (`internal/feed`), `TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote` (`internal/feed`) |
 | [KE8](bug-KE8-freeze-before-sample.md) | vendors that freeze just before a sample outvote a move | open. Proposed as an assumption: a repeated move is fixed. Books that were updated within a second still ignore a threefold jump or a flapping vendor. A healthy market gives the same input: an outlier just before the sample. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestWildOutliersInOnePairLeaveBusyBooksPriced` (`internal/feed`) |
-| [KE9](bug-KE9-outvoted-vendor-ignored.md) | a vendor that is wrong on many pairs cannot show a real move | open. Proposed as an assumption: the case has no firm price, but its bounds miss the market. A healthy market gives the same input: two quiet books beside a vendor that stays wrong. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE11](bug-KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | open. Proposed as an assumption: dispersed venues are fixed, except SO281. A healthy market gives the same input: two right vendors and a wrong one, or no move after the last trade. | `TestBoundsCoverDispersedVenues` (`internal/feed`), `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestKnownLastTradesMissALaterMove` (`internal/feed`) |
-| [KE19](bug-KE19-halt-of-14-days.md) | after a halt of 14 days, validators exit and gateways stop following | open. Proposed as an assumption: the gateway's expected failure is deleted. | `TestRunningGatewayDoesNotExtendAnExpiredChain` (`internal/gateway`) |
 | [KE20b](bug-KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`) |
 | [KE21](bug-KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | open. The report has bounds around the market, but is not firm. A fast clock still dates orders too early. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
 | [KE22](bug-KE22-healthy-coverage.md) | healthy pairs miss 99.9% priced | open. A pair with one narrow book now has bounds, but no firm price; one without recent orders at two vendors has no estimate. | `TestThreeHealthyVendorsBoundEveryPair` (`internal/market`), `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`) |
-| [KE23](bug-KE23-start-without-history.md) | a start without history unprices quiet pairs | open. Proposed as an assumption: books without an order since a first start are the same input as frozen ones, so the member abstains. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
 | [KE24](bug-KE24-stream-abstentions.md) | streams and outages cause abstentions | open. A depeg while a rate has one vendor still leaves its converted pairs without a price. | `TestKnownDepegWithOneVendorOfTheRateHasNoPrice` (`internal/feed`) |
 | [KE25](bug-KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot calls a pair that was delisted in format 1 unlisted, until it has loaded the old committees. | `TestDelistingsNeedNoListOfPairs` (`client`), `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`) |
-| [KP1](bug-KP1-lost-votes-on-a-third.md) | lost votes on a third of the weight halt the chain | open. Proposed as an assumption: if the quorum needs members that have lost their logs, it waits for `oracle accept-data-loss`, which can drop a round and cannot give one two values. | `TestLostLogsOfAThirdHaltTheChainUntilOperatorsAccept`, `TestMemberThatReturnsAroundAnAcceptedLossNeitherForksNorHalts` (`internal/faulttest/sim`) |
 | [KP4](bug-KP4-unpriced-round-after-outage.md) | the first round after an outage has no price | partly fixed. If honest members of at most a third of the weight committed before the outage ended, and the quorum needs them, that one round has no prices and can take half a period. | `TestFaultyTicksCannotSplitTheCommitsAfterAnOutage`, `TestPulseOfASkippedRoundCannotCauseNoPrice`, `TestTicksOfDisconnectedMembersCompleteNoPulse`, and the expected failure `TestCommitsOfAMinorityDuringAnOutageCostNoPrices` (`internal/faulttest/sim`) |
 | [KP5](bug-KP5-light-member-excluded-at-handover.md) | a timely light member is excluded during a committee change | partly fixed. With thousands of pairs, a flood can still keep a light new member out of its first round if the next committee is much larger than the current one. | `TestLightNewMemberCountsInItsFirstRoundAt8000Pairs`, and the expected failure `TestKnownLightMemberOfALargerCommitteeMissesItsFirstRound` (`internal/faulttest/sim`, with `-long`) |
 | [KP7](bug-KP7-minority-of-pairs-unpriced.md) | faulty members unprice up to half of the pairs while a needed member is slow | partly fixed. Faulty members can still leave up to half of the pairs without a price while a needed member is over 3 s late; at periods below 11 s or with 4,000 pairs, while it is late at all. | `TestMinorityOfPairsWaitsForALateCommit`, `TestMinorityOfPairsWaitsForAMemberWithSlowLinks`, `TestLateEntriesForAThinPairCannotCauseAMissedDeadline`, and the expected failure `TestKnownSlowMemberLeavesAMinorityOfPairsUnpriced` (`internal/faulttest/sim`) |
-| [KP9](bug-KP9-exit-after-a-long-outage.md) | a validator exits after an outage of over 14 days | open. Proposed as an assumption: a halt of 14 days looks like isolation beside leaked keys, so nodes need a new checkpoint. | `TestKnownValidatorExitsAfterAnOutageOfOver14Days` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`) |
-| [KP10](bug-KP10-halted-handover.md) | a handover halts if the new quorum stops before its first round | open. Proposed as an assumption: the handover round drops a change whose quorum is not following. A stop after that approval, or a silent one just before it, halts the chain. | `TestChangeToAStoppedQuorumIsDropped` (`internal/faulttest/sim`) |
 | [KP11](bug-KP11-retired-keys-raise-alarm.md) | Leaked keys of a recently retired quorum raise the fork alarm | partly fixed. Leaked keys raise the fork alarm at nodes for 14 days after their term, and at a client whose checkpoint precedes their retirement. | `TestRecentlyRetiredKeysRaiseNoAlarm` (`client`), `TestSecondHandoverOfARetiredCommitteeStopsLatestValuesOnEitherBranch` (`internal/gateway`) |
 | [KP12](bug-KP12-outsiders-exhaust-resources.md) | outsiders can take a non-member's connections, and any peer can fill an uplink | partly fixed. Outsiders with 256 addresses, in many networks or in its own, can keep a non-member from connecting to a node. A faulty member's requests for stored rounds can use most of an idle uplink. | `TestOutsidersOfOneNetworkCannotRefuseOrEvictAFollower` (`internal/p2p`), `TestHistoryRequestsOfANonMemberLeaveHalfOfAnUplink` (`internal/faulttest/sim`), and in the same packages the expected failures `TestKnownOutsidersExhaustConnectionSlots`, `TestKnownHistoryRequestsSaturateAnUplink` |
 | [KP13](bug-KP13-members-saturate-a-downlink.md) | faulty members can saturate an honest member's link | no fix possible in the node. Faulty members that flood an honest member's downlink can delay it and keep its report from counting. | `TestKnownDownlinkFloodExcludesAMember` (`internal/faulttest/sim`) |
@@ -45,14 +34,9 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KP15](bug-KP15-short-periods-miss-deadlines.md) | periods of a few seconds miss deadlines | partly fixed. At periods of a few seconds, faulty members make rounds late or skipped, and a short outage still costs two or three rounds. | `TestShortCrashUnderAttackLeavesNoBacklog`, and the expected failure `TestKnownShortPeriodMissesDeadlines` (`internal/faulttest/sim`) |
 | [KP16](bug-KP16-clock-spread-skips-rounds.md) | with honest clocks over a period apart, faulty members skip or unprice rounds | partly fixed. If honest clocks are over a period apart, faulty members can skip or unprice the first rounds after the launch or an outage. | `TestStepOfOneClockSkipsNoRoundAtAShortPeriod`, `TestRestartWithAFastClockSkipsNoRound`, and the expected failure `TestKnownClockSpreadSkipsRoundsAfterAnOutage` (`internal/faulttest/sim`) |
 | [KP17](bug-KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | partly fixed. Faulty members can leave a distant member out of a round that starts as its parent is published: at periods below 2 s, and below about 20 s if that round is late or honest clocks are over a period apart. | `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, and the expected failure `TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod` (`internal/faulttest/sim`) |
-| [KP19](bug-KP19-copy-replaces-the-original.md) | a copy of a validator replaces a paused or partitioned original | open. Proposed as an assumption: a key runs in one process at a time. A member with two counts as faulty, because a copy cannot tell a partitioned original from a stopped one. | `TestCopyOfARunningValidatorNeverSigns` (`test/operations`) |
 | [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. A member on 1 Mbit/s receives a missed round from most of its peers. Faulty members can cause repeated builds of a block, and with packet loss sometimes fail an honest leader. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/faulttest/sim`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/faulttest/sim`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`) (`cmd/oracle-sim`) |
-| [OP122](bug-OP122-old-copies-ignore-new-members.md) | old copies did not wait for members that joined later | open. Proposed as an assumption: if a third of the weight is rolled back across a completed handover, some reachable member must know of it. Otherwise the run equals a power failure before the handover, and both committees publish. | `TestForkRaisesTheAlarmAndIsResolved`, `TestSnapshotsOfAllHomesLoseNoRoundOfTheGateway` (`test/operations`) |
-| [OP235](bug-OP235-answer-before-queued-votes.md) | an override drops a round that only a paused member's sockets hold | open. Proposed as an assumption: after an accepted loss, a round stays in the chain only if a responding member or a restore supplies it. Otherwise it is `unknown`, and never gets another value. | `TestAcceptedLossOfTheNewestRoundMakesItAnOrphan` (`test/operations`) |
 | [OP301](recovery-without-forensics.md) | The documented rolling restart unprices pairs | partly fixed. With `oracle ok-to-stop`, no pair lost its bounds in 136 rounds at 4,000 pairs, but up to 74 thin pairs lost their firm price. In one of 99 small runs, one pair had no price for a round, which is not traced. | `TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice` (`test`) |
 | [OP304](recovery-without-forensics.md) | A restart waits for absent members | open. A quorum that lacks a member waits 2 s for it after a power loss, which skips rounds at periods below 2 s. | None |
-| [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | open. Proposed as an assumption: the onset is the same input as a freeze of the other vendors before a move, so that round is not firm. | `TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound` (`internal/feed`) |
-| [SO73](bug-SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | open. Proposed as an assumption: a healthy market gives the same input: two quiet books with a new order beside a wrong vendor. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [SO83](bug-SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | open. In a trend, 125 of 130 reports beside a noisy vendor are not firm. | `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
 | [SO92](bug-SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | open. 9 of 15 reports are not firm. | `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
 | [SO134](bug-SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | open. 9 of 16 reports are not firm. | `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
@@ -74,9 +58,25 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
 | [CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | assumption. If no endpoint shows a retirement in time, forged rounds look like a network without that handover. | `TestStaleCheckpointHidesNoRetirement` (`client`), `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`) |
+| [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | assumption. A key runs in one process at a time. With two, a starting member that cannot dial the original keeps the first that connects, and reports each process to the other. | `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestMemberThatMeetsTheCopyFirstKeepsOneProcessAndReportsBoth` (`internal/p2p`) |
+| [KE3](bug-KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | assumption. The random case is fixed, and the age shows the rest. A healthy market gives the same input: one busy book and two quiet ones at a constant price. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE5](bug-KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | assumption. The age shows the silence. A healthy market gives the same input: a quiet pair between two orders. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE6](bug-KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | assumption. A healthy market gives the same input: two timely vendors, a right clock, and one wrong vendor. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE9](bug-KE9-outvoted-vendor-ignored.md) | a vendor that is wrong on many pairs cannot show a real move | assumption. The case has no firm price, but its bounds miss the market. A healthy market gives the same input: two quiet books beside a vendor that stays wrong. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE11](bug-KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | assumption. Dispersed venues are fixed, except SO281. A healthy market gives the same input: two right vendors and a wrong one, or no move after the last trade. | `TestBoundsCoverDispersedVenues` (`internal/feed`), `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestKnownLastTradesMissALaterMove` (`internal/feed`) |
 | [KE12](bug-KE12-early-round-looks-fresh.md) | A round that was certified early later looked fresh to the SDKs | assumption. A round that was certified early has the bytes of a timely one. | `TestEarlyRoundIsFreshForANewClientOnlyAtItsDate` (`client`) |
 | [KE13](bug-KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | assumption. A wiped gateway waits by the members' clock, as an upstream reports it. All clocks that it sees can be wrong together. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`) |
+| [KE19](bug-KE19-halt-of-14-days.md) | after a halt of 14 days, validators exit and gateways stop following | assumption. The gateway's expected failure is deleted. | `TestRunningGatewayDoesNotExtendAnExpiredChain` (`internal/gateway`) |
+| [KE23](bug-KE23-start-without-history.md) | a start without history unprices quiet pairs | assumption. Books without an order since a first start are the same input as frozen ones, so the member abstains. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
+| [KP1](bug-KP1-lost-votes-on-a-third.md) | lost votes on a third of the weight halt the chain | assumption. If the quorum needs members that have lost their logs, it waits for `oracle accept-data-loss`, which can drop a round and cannot give one two values. | `TestLostLogsOfAThirdHaltTheChainUntilOperatorsAccept`, `TestMemberThatReturnsAroundAnAcceptedLossNeitherForksNorHalts` (`internal/faulttest/sim`) |
 | [KP2](bug-KP2-early-round.md) | a round that was certified early later looks fresh | assumption. A round that was certified early has the bytes of a timely one. | `TestEarlyRoundEqualsATimelyOneForANodeThatReceivesItLate` (`internal/api`) |
+| [KP9](bug-KP9-exit-after-a-long-outage.md) | a validator exits after an outage of over 14 days | assumption. A halt of 14 days looks like isolation beside leaked keys, so nodes need a new checkpoint. | `TestKnownValidatorExitsAfterAnOutageOfOver14Days` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`) |
+| [KP10](bug-KP10-halted-handover.md) | a handover halts if the new quorum stops before its first round | assumption. The handover round drops a change whose quorum is not following. A stop after that approval, or a silent one just before it, halts the chain. | `TestChangeToAStoppedQuorumIsDropped` (`internal/faulttest/sim`) |
+| [KP19](bug-KP19-copy-replaces-the-original.md) | a copy of a validator replaces a paused or partitioned original | assumption. A key runs in one process at a time. A member with two counts as faulty, because a copy cannot tell a partitioned original from a stopped one. | `TestCopyOfARunningValidatorNeverSigns` (`test/operations`) |
+| [OP122](bug-OP122-old-copies-ignore-new-members.md) | old copies did not wait for members that joined later | assumption. If a third is rolled back across a handover, a running validator in the committee or the saved addresses of the old disks must know of it. Otherwise both committees publish. | `TestForkRaisesTheAlarmAndIsResolved`, `TestSnapshotsOfAllHomesLoseNoRoundOfTheGateway` (`test/operations`) |
+| [OP235](bug-OP235-answer-before-queued-votes.md) | an override drops a round that only a paused member's sockets hold | assumption. After an accepted loss, a round stays in the chain only if a responding member or a restore supplies it. Otherwise it is `unknown`, and never gets another value. | `TestAcceptedLossOfTheNewestRoundMakesItAnOrphan` (`test/operations`) |
+| [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | assumption. The onset is the same input as a freeze of the other vendors before a move, so that round is not firm. | `TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound` (`internal/feed`) |
+| [SO73](bug-SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | assumption. A healthy market gives the same input: two quiet books with a new order beside a wrong vendor. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 
 ## Fixed
 
@@ -188,10 +188,10 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CO19](bug-CO19-slow-source-after-pause.md) | after a pause, one slow source blocks the protocol loop | fixed | `TestSourceThatCannotAnswerInTimeIsNotAwaitedAfterAPause` (`internal/feed`) |
 | [CO20](bug-CO20-repeated-commit-suppresses-evidence.md) | an equivocating member suppressed the evidence against it | fixed | `TestCommitWithASecondSignatureDoesNotHideAConflict` (`internal/protocol/pool`) |
 | [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | fixed. A copied home launches at any time. If it is an old backup, the fence keeps it out of every earlier round. | `TestHomeThatIsFirstCopiedAfterTheLaunchTimeKeepsItsLog` (`internal/home`) |
-| [CO22](bug-CO22-host-move-delays-quorum.md) | a quorum that needed one moved member waited two periods | fixed | `TestOneCopiedLogDoesNotDelayABareQuorum` (`internal/protocol/replica`) |
+| [CO22](bug-CO22-host-move-delays-quorum.md) | a quorum that needed one moved member waited two periods | fixed | [the successor of OneCopiedLogDoesNotDelayABareQuorum](replaced-tests-restarts.md) (`internal/protocol/replica`) |
 | [CO40](bug-CO40-refusal-counts-as-acceptance.md) | a refused copy took over on slow links | fixed | `TestOnlyAMessageOfAMemberEndsTheExclusionOfRefusers` (`internal/node`) |
-| [CO41](bug-CO41-revoke-after-lost-log.md) | `revoke` succeeded falsely after a lost log | fixed | `TestRevokeReportsTheOutcomeOfACommittedApproval` (`internal/cli`), `TestCommitIsUnknownUntilTheRoundOfALostOrCopiedLogIsPublished` (`internal/protocol/replica`), `TestOwnCommitThatTheLogLacksProvesALossAtThePriceHeight` (`internal/protocol/signing`) |
-| [CO51](bug-CO51-hidden-log-counts-as-intact.md) | a log that a volume had hidden counted as intact | fixed | `TestLogThatAVolumeHasHiddenIsLost`, `TestUnusedLegacyLogIsIntactOnlyBeforeRound1`, `TestMirrorOfAnEarlierKeyLosesNoInitialLog` (`internal/home`), [the successor of StartWithoutTheDataVolumeOutdatesItsLogOnlyBySigning](replaced-tests-recovery.md) (`internal/node`) |
+| [CO41](bug-CO41-revoke-after-lost-log.md) | `revoke` succeeded falsely after a lost log | fixed | `TestRevokeReportsTheOutcomeOfACommittedApproval` (`internal/cli`), `TestCommitIsUnknownUntilTheRoundOfALostOrCopiedLogIsPublished` (`internal/protocol/replica`), [the successor of OwnCommitThatTheLogLacksProvesALossAtThePriceHeight](replaced-tests-restarts.md) (`internal/protocol/signing`) |
+| [CO51](bug-CO51-hidden-log-counts-as-intact.md) | a log that a volume had hidden counted as intact | fixed | [the successor of LogThatAVolumeHasHiddenIsLost](replaced-tests-recovery.md), [the successor of UnusedLegacyLogIsIntactOnlyBeforeRound1](replaced-tests-recovery.md), [the successor of MirrorOfAnEarlierKeyLosesNoInitialLog](replaced-tests-recovery.md) (`internal/home`), [the successor of StartWithoutTheDataVolumeOutdatesItsLogOnlyBySigning](replaced-tests-recovery.md) (`internal/node`) |
 | [CO60](bug-CO60-displaced-subscribers-stay-in-memory.md) | displaced API subscribers escaped the limits | fixed | `TestDisplacedSubscriberEndsAtOnce` (`internal/api`), `TestDisplacedConnectionsAreBoundedUntilTheyEnd` (`internal/api/httpserver`) |
 | [CO61](bug-CO61-closed-outsiders-leave-read-debt.md) | closed outsiders left an unbounded debt in the shared read limiter | fixed | `TestNewOutsiderAddsNothingToADebtOfTheSharedReadRate` (`internal/p2p`) |
 | [CO62](bug-CO62-refused-copy-takes-joiners.md) | a refused copy took the joining members, and replaced its running original | fixed | `TestRefusedProcessYieldsANewPeerToTheOriginal` (`internal/p2p`) |
@@ -202,7 +202,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CO123](bug-CO123-unneeded-member-delays-rounds.md) | a slow member that no pair needs delays every round | fixed | `TestPairThatNeedsAStoppedMemberCausesNoWaitForOthers` (`internal/faulttest/sim`) |
 | [CO200](bug-CO200-two-pauses-hide-a-late-sample.md) | after pauses in two consecutive rounds, a round was priced from a late sample | fixed | `TestPausesInConsecutiveRoundsCauseNoLateSample` (`internal/faulttest/sim`) |
 | [CO221](bug-CO221-one-network-evicts-handshakes.md) | empty connections from one /24 kept restarted members from connecting | fixed | `TestConnectionsOfOneNetworkEvictNoHandshakeOfAnother`, `TestStalledHandshakesRefuseNoNewAddressOfTheirNetwork` (`internal/p2p`) |
-| [CO222](bug-CO222-move-waits-for-a-retired-member.md) | moved members waited for a retired member of a past pending change | fixed | `TestHostMoveDoesNotWaitForTheMembersOfAPastPendingChange` (`internal/protocol/replica`) |
+| [CO222](bug-CO222-move-waits-for-a-retired-member.md) | moved members waited for a retired member of a past pending change | fixed | [the successor of HostMoveDoesNotWaitForTheMembersOfAPastPendingChange](replaced-tests-restarts.md) (`internal/protocol/replica`) |
 | [CO250](bug-CO250-copy-wins-after-a-host-crash.md) | a copy replaced its running original after other hosts had crashed | fixed | `TestOriginalKeepsItsConnectionWhileItPingsACrashedProcess` (`internal/p2p`) |
 | [DA1](bug-DA1-prices-after-lost-disk.md) | old prices stay in full color on a node without rounds | fixed | "a node that has lost its rounds shows no earlier prices" (`sdk/typescript/test/dashboard`) |
 | [DA2](bug-DA2-chart-after-checkpoint.md) | the chart is empty after a start from a checkpoint | fixed | "the chart and the changes start at a node's first round" (`sdk/typescript/test/dashboard`) |
@@ -215,7 +215,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [DB1](bug-DB1-unpriced-pair-hides-the-risk.md) | One unpriced pair hides the dashboard's "At risk" alert | fixed | "an unpriced pair hides neither ..." (`sdk/typescript/test/dashboard/health.test.ts`) |
 | [DB2](bug-DB2-wrong-pair-and-unclear-messages.md) | The dashboard selects the wrong pair, and has unclear messages | fixed | The browser tests of `sdk/typescript/test/dashboard` |
 | [HI1](bug-HI1-transcript-lost-after-kill.md) | a kill lost a served round's transcript on every node | fixed | `TestRoundIsNotStoredBeforeItsTranscript` (`internal/node`), `TestVoterKeepsTheTranscriptOfASyncedRound` (`internal/faulttest/sim`), `TestRoundIsNotStoredBeforeTheVoteThatDecidedIt` (`internal/node`), `TestOwnVoteIsLoggedBeforeItsRoundIsStored` (`internal/faulttest/sim`) |
-| [HI2](bug-HI2-older-round-served-as-fresh.md) | after a disk fault, a validator served an older round as fresh | fixed | `TestNodeThatLostAServedRoundIsNotRecoveredWithoutIt` (`internal/protocol/replica`), `TestNodeIsRecoveredOnlyPastTheRoundsThatItMayHaveServed` (`internal/protocol/recovery`) |
+| [HI2](bug-HI2-older-round-served-as-fresh.md) | after a disk fault, a validator served an older round as fresh | fixed | `TestNodeThatLostAServedRoundIsNotRecoveredWithoutIt` (`internal/protocol/replica`), [the successor of NodeIsRecoveredOnlyPastTheRoundsThatItMayHaveServed](replaced-tests-restarts.md) (`internal/protocol/recovery`) |
 | [HI4](bug-HI4-gateway-lacks-pending-committee.md) | a gateway behind a gateway lacked the pending committee for a period | fixed | `TestPendingCommitteeIsFetchedAgainBeforeTheNextRound` (`internal/gateway`) |
 | [HI6](bug-HI6-unknown-pair-while-syncing.md) | a node that is catching up answers `unknown_pair` | fixed | `TestSyncingNodeDeniesNothing` (`internal/api`) |
 | [HI7](bug-HI7-unsynced-transcripts.md) | a restart did not sync the transcripts of a killed process | fixed | `TestTranscriptAndEvidenceAreSyncedBeforeTheCallReturns` (`internal/store`), `TestOpenSyncsTheDirectoryOfEveryFile` (`internal/store`) |
@@ -237,11 +237,11 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [LB1](lab-measurement.md) | The lab undercounts misses | fixed | `TestInsolventAccountIsMissedInEachRoundWithoutAUsableResult` (`internal/faulttest/lab/check`) |
 | [LQ1](liquidation-rule.md) | One position without a price shields an account | fixed | `TestPositionWithoutBoundsShieldsOnlyItsOwnValue` (`examples/liquidator/engine`) |
 | [LQ2](liquidation-rule.md) | `low` and `high` do not bound the market | fixed. The manual values positions at the certified bounds. | `TestBoundsThatEncloseTheMarketLiquidateNoSolventAccount` (`examples/liquidator/engine`) |
-| [OP1, CO10](bug-OP1-log-of-a-dropped-branch.md) | the chain halted one round after the override of a lost round | fixed | `TestOverrideOfALostRoundDropsTheLogOfItsBranch` (`internal/protocol/replica`), `TestRecordsOfAnotherBranchAreDropped` (`internal/protocol/recovery`), [the successor of CommitForARoundThatTheTipHasReachedIsDropped](replaced-tests-restarts.md) (`internal/protocol/signing`) |
+| [OP1, CO10](bug-OP1-log-of-a-dropped-branch.md) | the chain halted one round after the override of a lost round | fixed | [the successor of OverrideOfALostRoundDropsTheLogOfItsBranch](replaced-tests-restarts.md) (`internal/protocol/replica`), [the successor of RecordsOfAnotherBranchAreDropped](replaced-tests-restarts.md) (`internal/protocol/recovery`), [the successor of CommitForARoundThatTheTipHasReachedIsDropped](replaced-tests-restarts.md) (`internal/protocol/signing`) |
 | [OP2](bug-OP2-restore-omits-pending-committee.md) | `restore` omitted the pending committee | fixed | `TestRestoreStoresThePendingCommittee` (`internal/home/restore`) |
 | [OP4](bug-OP4-override-in-a-backup.md) | a backup contained the override | fixed | [the successor of BackupOfAnOverrideIsRefused](replaced-tests-recovery.md) (`internal/node`), [the successor of OverrideOfAnotherRoundIsRefused](replaced-tests-recovery.md) (`internal/node`) |
-| [OP5](bug-OP5-log-of-another-key.md) | the empty log of `init` counted as intact for a restored key | fixed | `TestLogOfAnotherKeyIsLost` (`internal/protocol/recovery`), [the successor of InitialLogThatIsCopiedAfterTheLaunchIsLost](replaced-tests-recovery.md) (`internal/home`) |
-| [OP6](bug-OP6-override-outlives-its-start.md) | the override stayed in effect at later starts | fixed | `TestOverrideEndsWithItsStart` (`internal/protocol/replica`), `TestRestartAfterTheOverriddenRoundNeedsNoOverride` (`internal/protocol/replica`) |
+| [OP5](bug-OP5-log-of-another-key.md) | the empty log of `init` counted as intact for a restored key | fixed | [the successor of LogOfAnotherKeyIsLost](replaced-tests-restarts.md) (`internal/protocol/recovery`), [the successor of InitialLogThatIsCopiedAfterTheLaunchIsLost](replaced-tests-recovery.md) (`internal/home`) |
+| [OP6](bug-OP6-override-outlives-its-start.md) | the override stayed in effect at later starts | fixed | [the successor of OverrideEndsWithItsStart](replaced-tests-restarts.md) (`internal/protocol/replica`), [the successor of RestartAfterTheOverriddenRoundNeedsNoOverride](replaced-tests-restarts.md) (`internal/protocol/replica`) |
 | [OP8](bug-OP8-refused-copy-takes-over.md) | a refused copy that starts from a checkpoint takes over when the original restarts | fixed | `TestRefusedCopyWithoutHistoryDoesNotRedial`, `TestRefusalsDuringTheBootstrapSuspendTheNode` (`internal/node`) |
 | [OP9](bug-OP9-revoked-approval-still-counts.md) | an approval counts after `committee revoke` has printed "Revoked" | fixed | `TestRevokeReportsTheOutcomeOfACommittedApproval` (`internal/cli`), `TestWithdrawnApprovalIsCommittedUntilItsRoundIsPublished` (`internal/protocol/replica`) |
 | [OP10](bug-OP10-doctor-skipped-round.md) | `doctor` takes a skipped round for a pruned one | fixed | `TestUpstreamThatSkippedTheNextRoundIsOK` (`internal/cli/doctor`) |
@@ -251,65 +251,65 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP14](bug-OP14-late-answer-undoes-override.md) | two halts after an override | fixed. The override is deleted. A restart abandons the interrupted round, so late votes for it have no effect. | `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` (`test`) |
 | [OP17](bug-OP17-override-creates-evidence.md) | a recovery left evidence against honest members | fixed. A member that has lost its log never signs the interrupted round again, so it leaves no evidence. | `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` (`test`) |
 | [OP18](bug-OP18-doctor-stopped-gateway.md) | `doctor` reports a stopped gateway as running if another node has its port | fixed | `TestGatewayIsNotRunningIfAnotherNodeAnswersOnItsPort` (`internal/cli/doctor`) |
-| [OP19](bug-OP19-four-file-backup.md) | the documented backup does not start every validator | fixed | `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`) |
+| [OP19](bug-OP19-four-file-backup.md) | the documented backup does not start every validator | fixed | [the successor of HomeBackupStartsAValidatorWithAPolicyAndSeeds](replaced-tests-recovery.md) (`test/operations`) |
 | [OP20](bug-OP20-activated-change-shown-as-stale.md) | after a start from a checkpoint, an activated change shows as `stale` | fixed | `TestChangeBeforeTheCheckpointStaysActivated` (`internal/home/admin`) |
-| [OP21](bug-OP21-paused-member-completes-old-round.md) | a paused validator certified the round that an override had replaced | fixed | `TestPausedMemberNeitherForksNorHaltsAnOverride` (`internal/protocol/replica`), `TestOverdueRoundIsConfirmedByABareQuorum` (`internal/protocol/replica`) |
+| [OP21](bug-OP21-paused-member-completes-old-round.md) | a paused validator certified the round that an override had replaced | fixed | [the successor of PausedMemberNeitherForksNorHaltsAnOverride](replaced-tests-restarts.md) (`internal/protocol/replica`), [the successor of OverdueRoundIsConfirmedByABareQuorum](replaced-tests-restarts.md) (`internal/protocol/replica`) |
 | [OP22](bug-OP22-fork-with-handover.md) | a fork with a handover on one branch raised no alarm in `restore` or on a validator | fixed | `TestRestoreFindsAForkBeforeTheHandoverOfOneBranch` (`internal/home/restore`), `TestConflictUnderAnotherCommitteeIsTracedToAProvableFork` (`internal/node`), `TestOneProvableRoundSufficesForTheForkSearch` (`internal/store/ingest`) |
 | [OP23](bug-OP23-live-backup-lacks-committee.md) | a backup that overlapped a handover did not start | fixed | `TestLostCommitteeOfTheNewestRoundIsTakenFromTheApprovals` (`internal/node`) |
 | [OP24](bug-OP24-marker-hides-restored-history.md) | a checkpoint marker hid history that was copied back | fixed | `TestCheckpointMarkerHidesNoEarlierRound` (`internal/store`) |
 | [OP25](bug-OP25-quorum-margin-counts-nonvoting-member.md) | the quorum margin counts a connected member that cannot vote | fixed | `TestQuorumMarginOmitsConnectedMembersThatDoNotVote`, `TestStalledCatchUpNamesTheMissingRound` (`internal/node`), `TestSilentAndPassiveMembersAreNonVoting` (`internal/protocol/replica`) |
 | [OP26](bug-OP26-interrupted-init.md) | a failed `init` could not be repeated, and `init` overwrote `member.json` | fixed | `TestInterruptedCreateCanBeRepeated` (`internal/home`), `TestFailedCreateLeavesNoKey` (`internal/home`), `TestCreateOverwritesNoFile` (`internal/home`) |
 | [OP27](bug-OP27-override-before-the-checkpoint.md) | the override accepted a store that ended before the home's checkpoint | fixed | [the successor of OverrideBeforeTheCheckpointIsRefused](replaced-tests-recovery.md) (`internal/node`) |
-| [OP28](bug-OP28-backup-revives-approval.md) | a restored backup revives a revoked approval | fixed | `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`) |
+| [OP28](bug-OP28-backup-revives-approval.md) | a restored backup revives a revoked approval | fixed | [the successor of HomeBackupStartsAValidatorWithAPolicyAndSeeds](replaced-tests-recovery.md) (`test/operations`) |
 | [OP30](bug-OP30-hidden-initial-log.md) | a lost data volume exposed the unused log of `init` | fixed | [the successor of InitialLogThatReappearsAfterTheFirstStartIsLost](replaced-tests-recovery.md) (`internal/home`) |
-| [OP40](bug-OP40-confirmations-never-expire.md) | delayed confirmations forked the documented recovery | fixed | `TestConfirmationsExpireDuringAPause` (`internal/protocol/replica`) |
-| [OP41](bug-OP41-backup-holds-the-log.md) | the documented backup held the vote log of a renamed data directory | fixed | `TestOldLogsDoNotVoteBelowTheCheckpoint` (`internal/protocol/replica`), `TestMemberVotesOnlyAboveItsCheckpoint` (`internal/protocol/recovery`), [the successor of OverrideBeforeTheCheckpointIsRefused](replaced-tests-recovery.md) (`internal/node`), `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`) |
+| [OP40](bug-OP40-confirmations-never-expire.md) | delayed confirmations forked the documented recovery | fixed | [the successor of ConfirmationsExpireDuringAPause](replaced-tests-restarts.md) (`internal/protocol/replica`) |
+| [OP41](bug-OP41-backup-holds-the-log.md) | the documented backup held the vote log of a renamed data directory | fixed | `TestOldLogsDoNotVoteBelowTheCheckpoint` (`internal/protocol/replica`), [the successor of MemberVotesOnlyAboveItsCheckpoint](replaced-tests-restarts.md) (`internal/protocol/recovery`), [the successor of OverrideBeforeTheCheckpointIsRefused](replaced-tests-recovery.md) (`internal/node`), [the successor of HomeBackupStartsAValidatorWithAPolicyAndSeeds](replaced-tests-recovery.md) (`test/operations`) |
 | [OP42](bug-OP42-initial-log-restored-in-place.md) | the unused log of `init` passed as intact when copied back in place | fixed | [the successor of InitialLogThatReappearsAfterTheFirstStartIsLost](replaced-tests-recovery.md) (`internal/home`) |
 | [OP43](bug-OP43-override-before-handover.md) | an override of a handover round gives one round, and the network halts again | fixed. The override is deleted. A restart continues above every lost vote, so new members need no second step. | `TestDiskFaultsAroundHandoversContradictNoAnswer` (`test`) |
 | [OP50](bug-OP50-restore-stops-at-damaged-round.md) | `restore` fetched nothing from a node whose copy of one older round was damaged | fixed | `TestRestoreFetchesTheRoundsAfterOneThatTheSourceHasLost` (`internal/home/restore`) |
-| [OP60](bug-OP60-legacy-initial-log.md) | the initial log of 4f00945 counted as intact after the upgrade | fixed | `TestUnusedLegacyLogIsIntactOnlyBeforeRound1` (`internal/home`) |
+| [OP60](bug-OP60-legacy-initial-log.md) | the initial log of 4f00945 counted as intact after the upgrade | fixed | [the successor of UnusedLegacyLogIsIntactOnlyBeforeRound1](replaced-tests-recovery.md) (`internal/home`) |
 | [OP61](bug-OP61-lagging-member-after-recovery.md) | the documented recovery stayed halted if a needed intact member lagged | fixed | `TestWaitReasonNamesTheRoundsThatALaggingMemberLacks` (`internal/protocol/recovery`), `TestStalledCatchUpNamesTheMissingRound` (`internal/node`), `TestAThirdOfTheDisksLostWhileAnIntactMemberLags` (`test/operations`) |
 | [OP62](bug-OP62-doctor-during-bootstrap.md) | `doctor` called a validator that waited for its checkpoint's round `not running` | fixed | `TestValidatorThatWaitsForItsCheckpointIsNotCalledStopped` (`internal/cli/doctor`) |
 | [OP70](bug-OP70-live-copy-restored-in-place.md) | a live copy that was restored over the existing home was not lost | fixed | [the successor of OldCopyThatIsRestoredOverTheLogIsLost](replaced-tests-recovery.md), [the successor of MoveOverAnEarlierCopyKeepsTheLog](replaced-tests-recovery.md) (`internal/store/wal`) |
 | [OP71](bug-OP71-move-after-crash.md) | the documented host move after a crash lost a current log | fixed | [the successor of StartAndStopLetACrashedLogWithAnotherModeMove](replaced-tests-recovery.md) (`internal/store/wal`) |
-| [OP72](bug-OP72-unreadable-mirror.md) | an unreadable mirror prevented every start | fixed | `TestUnreadableMirrorLosesTheLogOnlyWhileTheErrorLasts` (`internal/home`) |
+| [OP72](bug-OP72-unreadable-mirror.md) | an unreadable mirror prevented every start | fixed | [the successor of UnreadableMirrorLosesTheLogOnlyWhileTheErrorLasts](replaced-tests-recovery.md) (`internal/home`) |
 | [OP73](bug-OP73-late-first-start.md) | a late first start after an upgrade or a `chown` ends in the override | fixed. The unused log of any release is intact, whenever it first starts. | `TestInitialLogOfTheFirstReleasesIsIntactAfterTheLaunchTime` (`internal/home`), `TestUpgradeOfHomesThatHaveNeverRun` (`test/operations`) |
-| [OP74](bug-OP74-standby-home.md) | a standby home that was copied before the launch counted as intact later | fixed | `TestStandbyCopyFromBeforeTheLaunchIsLostAfterIt` (`internal/home`) |
+| [OP74](bug-OP74-standby-home.md) | a standby home that was copied before the launch counted as intact later | fixed | [the successor of StandbyCopyFromBeforeTheLaunchIsLostAfterIt](replaced-tests-recovery.md) (`internal/home`) |
 | [OP75, OP80](bug-OP75-move-onto-an-earlier-home.md) | a host move onto a used home lost the current log | fixed. A complete copy of a log is intact, whatever it overwrites. | `TestCopyOverAnotherLogIsIntactOnlyIfItIsComplete` (`internal/store/wal`) |
 | [OP81](bug-OP81-live-backup-from-before-the-upgrade.md) | a live backup from before the upgrade counted as an original | fixed. An old log is fenced like any other, so it can truncate history and cannot give a round two values. | `TestSnapshotsOfAllHomesMakeTheLaterRoundsUnknown` (`test`) |
 | [OP82](bug-OP82-opened-store-before-the-launch.md) | a command that opened the store before the launch defeated the fix of CO9 | fixed. The unused log of every release follows `storage.data_directory`. | `TestInitialLogOfTheFirstReleasesIsIntactAfterTheLaunchTime` (`internal/home`) |
-| [OP100](bug-OP100-override-accepts-unreadable-url.md) | the override accepted a node that could not read its newest rounds | fixed | `TestOverrideIsRefusedWhileAURLCannotReadItsNewestRounds` (`internal/node`), `TestRoundThatContradictsAFormerlyUnreadableOneIsAFork` (`internal/store`) |
-| [OP101](bug-OP101-override-accepts-hung-gateway.md) | the override accepted a gateway whose disk hung before the last rounds | fixed | `TestOverrideIsRefusedWhileAURLIsWritingALaterRound` (`internal/node`) |
+| [OP100](bug-OP100-override-accepts-unreadable-url.md) | the override accepted a node that could not read its newest rounds | fixed | [the successor of OverrideIsRefusedWhileAURLCannotReadItsNewestRounds](replaced-tests-recovery.md) (`internal/node`), `TestRoundThatContradictsAFormerlyUnreadableOneIsAFork` (`internal/store`) |
+| [OP101](bug-OP101-override-accepts-hung-gateway.md) | the override accepted a gateway whose disk hung before the last rounds | fixed | [the successor of OverrideIsRefusedWhileAURLIsWritingALaterRound](replaced-tests-recovery.md) (`internal/node`) |
 | [OP102](bug-OP102-old-host-after-a-move.md) | the home that a host move leaves behind counts as intact | fixed. The home on the old host is an old log, which is fenced like any other. | `TestSnapshotsOfAllHomesMakeTheLaterRoundsUnknown` (`test`) |
 | [OP103](bug-OP103-renewal-from-a-checkpoint-validator.md) | a checkpoint cannot be renewed from a validator that started from one | fixed. Validators backfill earlier handovers from peers. | `TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped` (`test`) |
 | [OP104](bug-OP104-first-start-writes-a-running-log.md) | a first start rewrote the log of a running node of 4f00945 | fixed | `TestLogOfARunningNodeInTheDefaultDirectoryIsNotOpened` (`internal/home`) |
 | [OP105](bug-OP105-doctor-hangs-on-a-hung-disk.md) | `doctor` printed nothing while the disk hung | fixed | `TestDiskProbeOfAHungDiskTimesOut` (`internal/cli/doctor`) |
-| [OP106](bug-OP106-second-rsync-skips-the-log.md) | a second rsync after the stop skipped the vote log | fixed | `TestCloseChangesTheModificationSecondOfEveryLogFile` (`internal/store/wal`) |
+| [OP106](bug-OP106-second-rsync-skips-the-log.md) | a second rsync after the stop skipped the vote log | fixed | [the successor of CloseChangesTheModificationSecondOfEveryLogFile](replaced-tests-recovery.md) (`internal/store/wal`) |
 | [OP111](bug-OP111-failed-approval-returns.md) | a failed approval survived its revocation | fixed | `TestRevokeRemovesAnApprovalThatAFailedWriteLeftInTheFile` (`internal/home/admin`) |
-| [OP120](bug-OP120-move-declaration-outlives-its-move.md) | the declaration of a move also declared a later backup | fixed | `TestOpenOfAConfirmedLogEndsTheDeclarationOfAMove` (`internal/store/wal`) |
-| [OP121](bug-OP121-old-copies-accept-a-lost-answer.md) | old copies accepted the answer of a member without its disk | fixed | `TestOldLogsOnAQuorumDoNotCountTheAnswerOfAMemberWithoutItsDisk` (`internal/protocol/replica`) |
+| [OP120](bug-OP120-move-declaration-outlives-its-move.md) | the declaration of a move also declared a later backup | fixed | [the successor of OpenOfAConfirmedLogEndsTheDeclarationOfAMove](replaced-tests-recovery.md) (`internal/store/wal`) |
+| [OP121](bug-OP121-old-copies-accept-a-lost-answer.md) | old copies accepted the answer of a member without its disk | fixed | [the successor of OldLogsOnAQuorumDoNotCountTheAnswerOfAMemberWithoutItsDisk](replaced-tests-restarts.md) (`internal/protocol/replica`) |
 | [OP123](bug-OP123-upgrade-before-the-first-round.md) | an upgrade before the first round counted as an old backup | fixed | [the successor of LegacyLogWithoutAStoredRoundIsNoPossibleBackup](replaced-tests-recovery.md) (`internal/node`) |
 | [OP124](bug-OP124-move-to-new-addresses.md) | the manual omitted the seeds for a move of all validators | fixed in the manual | `TestOneSeedReconnectsMembersThatAllChangedTheirAddress` (`test/operations`), which fails without the seed |
-| [OP125](bug-OP125-override-accepts-hung-committee-write.md) | the override accepted a gateway that hung in the write of a committee | fixed | `TestOverrideIsRefusedWhileAURLIsWritingACommittee` (`internal/home/restore`), `TestCommitteeWriteIsReportedUntilItReturns` (`internal/store`) |
-| [OP130](bug-OP130-old-copies-accept-a-joiner-without-its-disk.md) | old copies accepted a pending member without its disk | fixed | `TestPossibleBackupWaitsForAPendingMemberWithLostVotes` (`internal/protocol/recovery`) |
+| [OP125](bug-OP125-override-accepts-hung-committee-write.md) | the override accepted a gateway that hung in the write of a committee | fixed | [the successor of OverrideIsRefusedWhileAURLIsWritingACommittee](replaced-tests-recovery.md) (`internal/home/restore`), `TestCommitteeWriteIsReportedUntilItReturns` (`internal/store`) |
+| [OP130](bug-OP130-old-copies-accept-a-joiner-without-its-disk.md) | old copies accepted a pending member without its disk | fixed | [the successor of PossibleBackupWaitsForAPendingMemberWithLostVotes](replaced-tests-restarts.md) (`internal/protocol/recovery`) |
 | [OP131](bug-OP131-move-declaration-survives-a-stop.md) | the declaration of a move survived a clean stop | fixed. A move needs no declaration. | `TestAQuorumMovesAfterACrashWhileTheOtherMemberIsDown` (`test/operations`) |
 | [OP132](bug-OP132-approval-lost-after-a-failed-revocation.md) | an approval after a failed revocation was lost at a restart | fixed | `TestApproveRestoresAnApprovalThatAFailedRevocationRemovedFromTheFile` (`internal/home/admin`) |
 | [OP133](bug-OP133-first-start-before-a-chown.md) | a first start before a `chown` discarded the initial log | fixed | `TestUnreadableLockOfTheDefaultDirectoryFailsTheStartAndKeepsTheLog` (`internal/home`) |
 | [OP134](bug-OP134-doctor-of-a-stopped-node-hangs.md) | `doctor` of a stopped node printed nothing while syncs hung | fixed | `TestHungCheckDoesNotWithholdTheOtherFindings` (`internal/cli/doctor`) |
 | [OP135](bug-OP135-upgrade-after-a-late-first-round.md) | an upgrade after the first round of a late launch counts as an old backup | fixed. No log counts as a backup, so an upgrade waits only for a quorum. | `TestUpgradeWithAQuorumThatNeedsAValidatorFromACheckpoint` (`test/operations`) |
-| [OP136](bug-OP136-override-accepts-a-hung-legacy-gateway.md) | the override accepted a hung gateway of 4f00945 | fixed | `TestOverrideIsRefusedByAURLOfAnEarlierRelease` (`internal/home/restore`) |
-| [OP140](bug-OP140-legacy-backup-over-a-standby-home.md) | old backups that were copied onto standby homes forked the chain | fixed | `TestOnlyAnUndeclaredCopyIsAPossibleBackup` (`internal/store/wal`) |
-| [OP200](bug-OP200-legacy-backup-over-a-new-standby-home.md) | old backups that were copied onto new standby homes forked the chain | fixed | `TestLegacyLogOverAnUnusedLogIsAPossibleBackup` (`internal/store/wal`) |
+| [OP136](bug-OP136-override-accepts-a-hung-legacy-gateway.md) | the override accepted a hung gateway of 4f00945 | fixed | [the successor of OverrideIsRefusedByAURLOfAnEarlierRelease](replaced-tests-recovery.md) (`internal/home/restore`) |
+| [OP140](bug-OP140-legacy-backup-over-a-standby-home.md) | old backups that were copied onto standby homes forked the chain | fixed | [the successor of OnlyAnUndeclaredCopyIsAPossibleBackup](replaced-tests-recovery.md) (`internal/store/wal`) |
+| [OP200](bug-OP200-legacy-backup-over-a-new-standby-home.md) | old backups that were copied onto new standby homes forked the chain | fixed | [the successor of LegacyLogOverAnUnusedLogIsAPossibleBackup](replaced-tests-recovery.md) (`internal/store/wal`) |
 | [OP201](bug-OP201-override-beside-an-overdue-round.md) | an override never resumed beside a member with an overdue round | fixed. The override and overdue rounds are deleted. A restart needs no block that its members lack. | `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` (`test`) |
-| [OP202](bug-OP202-buffered-votes-halt-an-override.md) | a member that returned after an override halted the chain | fixed | `TestBufferedMessagesOfADroppedBranchDoNotHaltAnOverride` (`internal/protocol/replica`) |
+| [OP202](bug-OP202-buffered-votes-halt-an-override.md) | a member that returned after an override halted the chain | fixed | [the successor of BufferedMessagesOfADroppedBranchDoNotHaltAnOverride](replaced-tests-restarts.md) (`internal/protocol/replica`) |
 | [OP203](bug-OP203-doctor-calls-a-hung-validator-stopped.md) | doctor called a hung validator stopped | fixed | `TestHungValidatorIsNotCalledStopped` (`internal/cli/doctor`) |
-| [OP204](bug-OP204-override-accepts-a-hung-log-write.md) | the override accepted a validator that hung in a write of its log | fixed | `TestOverrideIsRefusedWhileAURLHangsInAWriteOfItsLog` (`internal/node`) |
+| [OP204](bug-OP204-override-accepts-a-hung-log-write.md) | the override accepted a validator that hung in a write of its log | fixed | [the successor of OverrideIsRefusedWhileAURLHangsInAWriteOfItsLog](replaced-tests-recovery.md) (`internal/node`) |
 | [OP230](bug-OP230-member-returns-during-an-override.md) | a member that returned late in an override's wait halted the chain, or lost its round | fixed. The override is deleted. A restart decides one base, whenever a member returns. | `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` (`test`), `TestIntactMembersKeepTheRoundsThatAQuorumOfSnapshotsHasTruncated` (`test`) |
-| [OP231](bug-OP231-declaration-survives-a-copy-onto-a-standby-home.md) | a backup on an older standby home inherited the declaration of a move | fixed | `TestCopyOverAnOlderLogInheritsNoDeclaration` (`internal/store/wal`) |
-| [OP232](bug-OP232-lost-host-leaves-buffered-votes.md) | the buffered votes of a lost host halted the chain after an override | fixed | `TestBufferedCertificateOfAnOpenConnectionDoesNotHaltAnOverride` (`internal/protocol/replica`) |
+| [OP231](bug-OP231-declaration-survives-a-copy-onto-a-standby-home.md) | a backup on an older standby home inherited the declaration of a move | fixed | [the successor of CopyOverAnOlderLogInheritsNoDeclaration](replaced-tests-recovery.md) (`internal/store/wal`) |
+| [OP232](bug-OP232-lost-host-leaves-buffered-votes.md) | the buffered votes of a lost host halted the chain after an override | fixed | [the successor of BufferedCertificateOfAnOpenConnectionDoesNotHaltAnOverride](replaced-tests-restarts.md) (`internal/protocol/replica`) |
 | [OP233](bug-OP233-replayed-certificate-of-a-dropped-branch.md) | a replayed certificate of a dropped branch halts the chain | fixed. Every signature binds its incarnation, so a certificate of a dropped branch has no effect. | `TestIntactMembersKeepTheRoundsThatAQuorumOfSnapshotsHasTruncated` (`test`) |
 | [OP234](bug-OP234-key-restored-into-a-legacy-home.md) | a key that was restored into a used home of 4f00945 adopted its log | fixed. A log that names no key is at worst an old one, which is fenced like any other. | `TestSnapshotsOfAllHomesMakeTheLaterRoundsUnknown` (`test`) |
-| [OP250](bug-OP250-override-accepts-a-hung-log-confirmation.md) | the override accepted a validator that hung in the confirmation of its copied log | fixed | `TestOverrideIsRefusedWhileAURLHangsInTheConfirmationOfItsLog` (`internal/node`) |
+| [OP250](bug-OP250-override-accepts-a-hung-log-confirmation.md) | the override accepted a validator that hung in the confirmation of its copied log | fixed | [the successor of OverrideIsRefusedWhileAURLHangsInTheConfirmationOfItsLog](replaced-tests-recovery.md) (`internal/node`) |
 | [OP251](bug-OP251-upgrade-with-a-rewritten-key-halts.md) | an upgrade that rewrites `key.json` halts while a member is silent | fixed. The times of `key.json` no longer matter. | `TestAQuorumMovesAfterACrashWhileTheOtherMemberIsDown`, `TestUpgradeWithAQuorumThatNeedsAValidatorFromACheckpoint` (`test/operations`) |
 | [OP300](logging.md) | A validator stopped voting, and ignored SIGTERM, when its log could not be written | fixed | `TestValidatorVotesAndExitsWhileItsLogCannotBeWritten` (`test`) |
 | [OP302](api-of-format-2.md) | `oracle members` ranks a member without any source as the best | fixed | `TestMemberWithoutSourcesRanksAsAbsent` (`internal/cli`) |
