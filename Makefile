@@ -1,4 +1,4 @@
-.PHONY: build test long accuracy liar deadlines operations baseline race race-feed lab upgrade lint model mutate typescript generate clean
+.PHONY: build test long accuracy liar liar-typescript deadlines operations baseline race race-feed lab upgrade lint model mutate typescript generate clean
 .PHONY: relay contract-tools test-contracts devnet-evm
 
 build:
@@ -28,6 +28,10 @@ race-feed:
 # The Go SDK and a gateway beside a lying endpoint.
 liar:
 	go test ./internal/faulttest/liar -seeds 100
+
+# The TypeScript SDK likewise. Needs `make typescript` first.
+liar-typescript:
+	cd sdk/typescript && npm run test:liar
 
 # Power losses and rolling restarts on real processes, which must skip no round.
 deadlines:
