@@ -67,11 +67,13 @@ func (r *Round) FindResultPath(committee *Committee, pairIndex int, roots *[MaxS
 		getLeaf := func(index int) Hash { return hashFormat1Leaf(committee.Pairs[index], r.Results[index]) }
 		return findSiblings(len(r.Results), pairIndex, roots[:], getLeaf, hashHistoryNode)
 	}
-	k, groups, position := newKeccak(), buildGroups(committee, r.Results), committee.PairID(pairIndex)/groupSize
-	prices := findSiblings(len(groups), position, roots[:], func(index int) Hash { return groups[index][0] }, k.hashNode)
-	getDetail := func(index int) Hash { return k.hashNode(groups[index][1], groups[index][2]) }
-	path := append([]Hash{encodeCountWord(len(groups))}, groups[position][:]...)
-	for level, detail := range findSiblings(len(groups), position, roots[maxSubtreeCount:], getDetail, k.hashNode) {
+	k, count, position := newKeccak(), countGroups(committee), committee.PairID(pairIndex)/groupSize
+	subtreeSize := 1 << getSubtreeLevel(count)
+	groups := buildGroups(committee, r.Results, position-position%subtreeSize, subtreeSize)
+	prices := findSiblings(count, position, roots[:], func(index int) Hash { return groups[index%subtreeSize][0] }, k.hashNode)
+	getDetail := func(index int) Hash { return k.hashNode(groups[index%subtreeSize][1], groups[index%subtreeSize][2]) }
+	path := append([]Hash{encodeCountWord(count)}, groups[position%subtreeSize][:]...)
+	for level, detail := range findSiblings(count, position, roots[maxSubtreeCount:], getDetail, k.hashNode) {
 		path = append(path, prices[level], detail)
 	}
 	return path

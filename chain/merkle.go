@@ -37,11 +37,17 @@ func (g *group) getResult(pairID int) Result {
 	return decodeResult(slices.Concat(parts[:]...))
 }
 
-func buildGroups(committee *Committee, results []Result) []group {
-	groups := make([]group, (committee.pairIDCount()+groupSize-1)/groupSize)
-	for index, result := range results {
-		id := committee.PairID(index)
-		groups[id/groupSize].setResult(id, result)
+func countGroups(committee *Committee) int {
+	return (committee.pairIDCount() + groupSize - 1) / groupSize
+}
+
+// buildGroups returns count groups, from the one at position first on.
+func buildGroups(committee *Committee, results []Result, first, count int) []group {
+	groups := make([]group, count)
+	for index := range results {
+		if id := committee.PairID(index); id/groupSize >= first && id/groupSize < first+count {
+			groups[id/groupSize-first].setResult(id, results[index])
+		}
 	}
 	return groups
 }
@@ -60,7 +66,7 @@ func NewResultTree(formatVersion uint16, committee *Committee, results []Result)
 	if formatVersion == Format1 {
 		return newFormat1ResultTree(committee, results)
 	}
-	groups := buildGroups(committee, results)
+	groups := buildGroups(committee, results, 0, countGroups(committee))
 	k, priceWords, detailHashes := newKeccak(), make([]Hash, len(groups)), make([]Hash, len(groups))
 	for index := range groups {
 		priceWords[index], detailHashes[index] = groups[index][0], k.hashNode(groups[index][1], groups[index][2])

@@ -107,6 +107,32 @@ func (r *Round) Encode() []byte {
 // DecodeRound decodes the output of Round.Encode. The result is not verified.
 func DecodeRound(data []byte) (*Round, error) { return decodeAll("round", data, (*Round).decode) }
 
+// DecodeRoundResult is DecodeRound for a reader of one pair, and takes no time for the others. The round lacks its results and frontier.
+// findPair returns the index of the result under a header, or -1 for the zero result.
+func DecodeRoundResult(data []byte, findPair func(*Header) int) (round *Round, result Result, err error) {
+	round, err = decodeAll("round", data, func(r *Round, d *decoder) {
+		r.Header.decode(d)
+		r.Certificate.decode(d)
+		size, decode := resultSize, decodeResult
+		if r.Header.FormatVersion == Format1 {
+			size, decode = format1ResultSize, decodeFormat1Result
+		}
+		fields := d.take(size * d.count(size))
+		if r.Header.FormatVersion != Format1 {
+			d.hashes()
+		}
+		if d.err != nil {
+			return
+		}
+		if index := findPair(&r.Header); index*size >= len(fields) {
+			d.fail(fmt.Errorf("result %d is beyond the %d results", index, len(fields)/size))
+		} else if index >= 0 {
+			result = decode(fields[index*size:])
+		}
+	})
+	return round, result, err
+}
+
 func (r *Round) decode(d *decoder) {
 	r.Header.decode(d)
 	r.Certificate.decode(d)
