@@ -119,6 +119,54 @@ paths:
         "200": {description: The calldata, content: {application/json: {schema: {$ref: "#/components/schemas/Calldata"}}}}
         "304": *notModified
         default: *error
+  /v1/candles/{pair}:
+    get:
+      operationId: listCandles
+      summary: The uncertified open, high, low and close of each interval; /v1/prices/{pair}?round=N proves each price
+      parameters:
+        - *pair
+        - &scanFrom {name: from_ms, in: query, required: true, schema: *time}
+        - &scanTo {name: to_ms, in: query, description: Exclusive; by default the list ends with the newest round, schema: *time}
+        - {name: interval_ms, in: query, required: true, schema: {type: integer, format: int64, minimum: 1, maximum: 2678400000}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
+      responses:
+        "200":
+          description: Consecutive candles
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [candles]
+                properties:
+                  candles: {type: array, items: {$ref: "#/components/schemas/Candle"}}
+                  next_from_ms: &nextFrom {type: integer, format: int64, description: The from_ms of the next page; absent after the last one}
+                  reaches_end: &reachesEnd {type: boolean, description: True in the last page if no later round can precede to_ms}
+        default: *error
+  /v1/series/{pair}:
+    get:
+      operationId: listResults
+      summary: One pair's results over a time range, without proofs
+      parameters: [*pair, *scanFrom, *scanTo, {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 100000}}]
+      responses:
+        "200":
+          description: The results of the rounds that list the pair, in order
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      allOf:
+                        - $ref: "#/components/schemas/PairResult"
+                        - type: object
+                          required: [round, timestamp_ms]
+                          properties: {round: {type: integer}, timestamp_ms: *time, incarnation: {type: integer}}
+                  next_from_ms: *nextFrom
+                  reaches_end: *reachesEnd
+        default: *error
   /v1/pairs:
     get:
       operationId: listPairs
@@ -376,7 +424,7 @@ components:
       required: [pair, status]
       properties:
         pair: {type: string}
-        status: {type: string, enum: [priced, no_price, delisted, unknown_pair]}
+        status: {type: string, enum: [priced, no_price, delisted, unknown_pair, unknown], description: Only a series has unknown}
         price: &decimal {$ref: "#/components/schemas/Decimal"}
         low: *decimal
         high: *decimal
@@ -465,6 +513,19 @@ components:
             type: object
             required: [from_ms, to_ms, reason]
             properties: {from_ms: *integer, to_ms: *integer, reason: {type: string, enum: [before_first_round, not_listed, no_price, skipped, stale, unknown]}}
+    Candle:
+      type: object
+      description: The four prices are absent if priced_count is 0.
+      required: [start_ms, priced_count, complete]
+      properties:
+        start_ms: *integer
+        open: &candlePrice {type: object, required: [price, round], properties: {price: *decimal, round: *count}}
+        high: *candlePrice
+        low: *candlePrice
+        close: *candlePrice
+        priced_count: *count
+        gaps: {type: object, properties: {no_price: *count, not_listed: *count, skipped: *count, unknown: {type: boolean}}}
+        complete: {type: boolean, description: "False while the interval is open, or if the node lacks some of its rounds"}
     PairList:
       allOf:
         - *header

@@ -42,6 +42,8 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 			"/v1/prices/T4-USD", "/v1/prices/T4-USD?last_priced=true", "/v1/prices/T1-USD?time_ms=1800000002500"},
 		"/v1/rates/{pair}":      {"/v1/rates/T1-BTC?proof=true", "/v1/rates/T1-BTC?time_ms=1800000002500"},
 		"/v1/averages/{pair}":   {"/v1/averages/T1-USD?from_ms=1800000000000&to_ms=1800000009000"},
+		"/v1/candles/{pair}":    {"/v1/candles/T1-USD?from_ms=1800000000000&interval_ms=2000&limit=7"},
+		"/v1/series/{pair}":     {"/v1/series/T1-USD?from_ms=0&to_ms=1800000009000", "/v1/series/T1-USD?from_ms=0&limit=1"},
 		"/v1/committees/{hash}": {"/v1/committees/" + network.Tip.Committee.Hash().String()},
 		"/v1/stream":            {"/v1/stream?from=x"},
 	}

@@ -144,6 +144,8 @@ func (s *Server) listRoutes() []route {
 		{"/v1/rates/{pair...}", []string{"round", "time_ms", "min_round", "proof", "tree_size"}, s.serveRate},
 		{"/v1/averages/{pair...}", []string{"from_ms", "to_ms"}, s.limitBulk(s.serveAverage)},
 		{"/v1/calldata", []string{"pairs", "round", "after_ms", "min_round", "include_keys"}, s.serveCalldata},
+		{"/v1/candles/{pair...}", []string{"from_ms", "to_ms", "interval_ms", "limit"}, s.limitBulk(s.serveCandles)},
+		{"/v1/series/{pair...}", []string{"from_ms", "to_ms", "limit"}, s.limitBulk(s.serveSeries)},
 		{"/v1/pairs", []string{"min_round", "proof"}, markUrgent(s.servePairs)},
 		{"/v1/committees/{hash}", nil, markUrgent(s.serveCommittee)},
 		{"/v1/handovers", []string{"committee"}, markUrgent(s.serveHandovers)},
