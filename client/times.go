@@ -64,11 +64,11 @@ func (c *Client) checkAgeAt(header *chain.Header, at time.Time) *StaleError {
 	return &StaleError{Round: header.Round, Age: convertMs(at.UnixMilli() - quoteTimeMs)}
 }
 
-// readAtTime returns the newest round up to at. fetchRange returns the one or two verified rounds that query selects.
-func readAtTime[T verifiedRound](
-	ctx context.Context, c *Client, at time.Time, fetchRange func(ctx context.Context, e *apiclient.Client, query string) ([]T, error),
-) (zero T, _ error) {
-	timeMs := at.UnixMilli()
+// rangeFetcher returns the one or two verified rounds that query selects.
+type rangeFetcher[T any] = func(ctx context.Context, e *apiclient.Client, query string) ([]T, error)
+
+// readRoundsAround returns the newest round up to timeMs and any successor, or else the first round of the chain.
+func readRoundsAround[T verifiedRound](ctx context.Context, c *Client, timeMs int64, fetchRange rangeFetcher[T]) ([]T, error) {
 	attempt := func(ctx context.Context, e *apiclient.Client) ([]T, error) {
 		rounds, err := fetchRange(ctx, e, fmt.Sprintf("from_ms=%d&to_ms=%[1]d", max(timeMs, 1)))
 		if err != nil {
@@ -84,7 +84,13 @@ func readAtTime[T verifiedRound](
 		}
 		return rounds, nil
 	}
-	rounds, err := readHistory(ctx, c, failover.SmallRead, c.genesis.RoundAt(timeMs)+1, attempt)
+	return readHistory(ctx, c, failover.SmallRead, c.genesis.RoundAt(timeMs)+1, attempt)
+}
+
+// readAtTime returns the newest round up to at.
+func readAtTime[T verifiedRound](ctx context.Context, c *Client, at time.Time, fetchRange rangeFetcher[T]) (zero T, _ error) {
+	timeMs := at.UnixMilli()
+	rounds, err := readRoundsAround(ctx, c, timeMs, fetchRange)
 	if err != nil {
 		return zero, err
 	}
@@ -127,8 +133,8 @@ const MaxAverageRounds = 100_000
 // maxWindowMoves bounds a recent average on a link that is slower than the chain.
 const maxWindowMoves = 3
 
-// averageWindow is the interval [fromMs, toMs) of one pair.
-type averageWindow struct {
+// pairWindow is the interval [fromMs, toMs) of one pair.
+type pairWindow struct {
 	pair         string
 	fromMs, toMs int64
 }
@@ -143,7 +149,7 @@ func (c *Client) GetAverage(ctx context.Context, pair string, from, to time.Time
 		return nil, err
 	}
 
-	window := averageWindow{pair, from.UnixMilli(), to.UnixMilli()}
+	window := pairWindow{pair, from.UnixMilli(), to.UnixMilli()}
 	results, err := c.readWindow(ctx, window, nil)
 	if err != nil {
 		return nil, err
@@ -164,7 +170,7 @@ func (c *Client) GetRecentAverage(ctx context.Context, pair string, duration tim
 		if err != nil {
 			return nil, err
 		}
-		window := averageWindow{pair, latest.Header.TimestampMs - duration.Milliseconds(), latest.Header.TimestampMs}
+		window := pairWindow{pair, latest.Header.TimestampMs - duration.Milliseconds(), latest.Header.TimestampMs}
 		if results, err = c.readWindow(ctx, window, results); err != nil {
 			return nil, err
 		}
@@ -178,7 +184,7 @@ func (c *Client) GetRecentAverage(ctx context.Context, pair string, duration tim
 }
 
 // readWindow extends results, which may be empty or start before window, to the first round at or after its end.
-func (c *Client) readWindow(ctx context.Context, window averageWindow, results []pairResult) ([]pairResult, error) {
+func (c *Client) readWindow(ctx context.Context, window pairWindow, results []pairResult) ([]pairResult, error) {
 	for {
 		var parent *chain.Header
 		if len(results) > 0 {
@@ -199,7 +205,7 @@ func (c *Client) readWindow(ctx context.Context, window averageWindow, results [
 }
 
 // computeAverage takes the results of readWindow.
-func (c *Client) computeAverage(ctx context.Context, window averageWindow, results []pairResult) (*chain.Average, error) {
+func (c *Client) computeAverage(ctx context.Context, window pairWindow, results []pairResult) (*chain.Average, error) {
 	averager := chain.NewAverager(c.genesis, window.pair, window.fromMs, window.toMs)
 	for _, result := range results {
 		if result.isCertified {
@@ -230,7 +236,7 @@ func (c *Client) checkWindow(window time.Duration) error {
 // window or at least MaxRangeRounds. Short pages therefore gain no time, and the next endpoint never
 // continues from a first round that no successor has proven to be the window's.
 func (c *Client) fetchWindowPart(
-	ctx context.Context, e *apiclient.Client, window averageWindow, parent *chain.Header,
+	ctx context.Context, e *apiclient.Client, window pairWindow, parent *chain.Header,
 ) ([]pairResult, error) {
 	var results []pairResult
 	for len(results) < MaxRangeRounds && (parent == nil || parent.TimestampMs < window.toMs) {
@@ -254,7 +260,7 @@ func (c *Client) fetchWindowPart(
 }
 
 func (c *Client) fetchWindowPage(
-	ctx context.Context, e *apiclient.Client, window averageWindow, parent *chain.Header,
+	ctx context.Context, e *apiclient.Client, window pairWindow, parent *chain.Header,
 ) ([]pairResult, error) {
 	endMs := max(window.toMs-1, 1)
 	if parent == nil {
@@ -271,7 +277,7 @@ func (c *Client) fetchWindowPage(
 }
 
 // checkWindowRound checks that header starts window if parent is nil, and else that it lies after that start.
-func checkWindowRound(window averageWindow, parent, header *chain.Header) error {
+func checkWindowRound(window pairWindow, parent, header *chain.Header) error {
 	switch {
 	case parent == nil:
 		return checkStart(header, window.fromMs)

@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
+)
+
+const (
+	// provenPageCandles need up to four proofs each, which one endpoint must serve within a RequestTimeout.
+	provenPageCandles = 16
+	// maxConcurrentProofs leaves most of an endpoint's connections to other reads.
+	maxConcurrentProofs = 4
+)
+
+// CandlePrice is a firm price, and the round that certifies it.
+type CandlePrice struct {
+	Price chain.Decimal `json:"price"`
+	Round uint64        `json:"round"`
+}
+
+// Candle summarizes the firm prices of the rounds whose header timestamps are in one interval. Without any, its four prices are zero.
+type Candle struct {
+	Pair    string      `json:"pair"`
+	StartMs int64       `json:"start_ms"`
+	Open    CandlePrice `json:"open,omitzero"`
+	High    CandlePrice `json:"high,omitzero"`
+	Low     CandlePrice `json:"low,omitzero"`
+	Close   CandlePrice `json:"close,omitzero"`
+	// PricedCount and Gaps are never verified.
+	PricedCount uint64            `json:"priced_count"`
+	Gaps        schema.CandleGaps `json:"gaps,omitzero"`
+	// IsComplete is false while the interval is open, or if the endpoint lacks some of its rounds.
+	IsComplete bool `json:"complete"`
+}
+
+// CandleQuery selects the candles of one pair for each Interval from From on. The last one ends at To, or holds the newest round.
+type CandleQuery struct {
+	Pair     string
+	From, To time.Time
+	// Interval is a whole number of milliseconds, up to 31 days.
+	Interval time.Duration
+}
+
+// ReadCandles yields candles in order, and ends after an error. Each of the four prices is verified as the firm price of its round,
+// with a timestamp in the interval. That it is the first, highest, lowest or last one is the endpoint's claim, which only
+// ReadPriceHistory can confirm.
+func (c *Client) ReadCandles(ctx context.Context, query CandleQuery) iter.Seq2[Candle, error] {
+	return c.readCandles(ctx, query, true)
+}
+
+// ReadUnverifiedCandles is ReadCandles without any proof, and so needs one request for thousands of candles.
+func (c *Client) ReadUnverifiedCandles(ctx context.Context, query CandleQuery) iter.Seq2[Candle, error] {
+	return c.readCandles(ctx, query, false)
+}
+
+func (c *Client) readCandles(ctx context.Context, query CandleQuery, needsProofs bool) iter.Seq2[Candle, error] {
+	window, err := newPairWindow(query.Pair, query.From, query.To)
+	intervalMs := query.Interval.Milliseconds()
+	if err == nil && (intervalMs < 1 || intervalMs > schema.MaxCandleIntervalMs || query.Interval%time.Millisecond != 0) {
+		err = fmt.Errorf("the interval is %s, expected whole milliseconds from 1ms to 31 days", query.Interval)
+	}
+	if err != nil {
+		return yieldError[Candle](err)
+	}
+	cursors := pageRange{first: window.fromMs, end: window.toMs}
+	return iteratePages(ctx, cursors, func(ctx context.Context, fromMs, _ int64) (page[Candle], error) {
+		rest := pairWindow{window.pair, fromMs, window.toMs}
+		attempt := func(ctx context.Context, e *apiclient.Client) (page[Candle], error) {
+			return c.fetchCandles(ctx, e, rest, intervalMs, needsProofs)
+		}
+		if !needsProofs {
+			return tryEndpoints(ctx, c, failover.BulkRead, attempt)
+		}
+		return readHistory(ctx, c, failover.BulkRead, c.genesis.RoundAt(min(window.toMs, fromMs+provenPageCandles*intervalMs)), attempt)
+	})
+}
+
+func (c *Client) fetchCandles(
+	ctx context.Context, e *apiclient.Client, window pairWindow, intervalMs int64, needsProofs bool,
+) (result page[Candle], _ error) {
+	limit := schema.MaxCandles
+	if needsProofs {
+		limit = provenPageCandles
+	}
+	path := fmt.Sprintf("/v1/candles/%s?from_ms=%d&to_ms=%d&interval_ms=%d&limit=%d",
+		window.pair, window.fromMs, window.toMs, intervalMs, limit)
+	answer, err := apiclient.GetJSON[schema.CandlePage](ctx, e, path, limit)
+	if err != nil {
+		return result, err
+	}
+	endMs := window.fromMs + int64(len(answer.Candles))*intervalMs
+	if answer.NextFromMs != 0 && (answer.NextFromMs != endMs || len(answer.Candles) == 0 || endMs >= window.toMs) {
+		return result, trust.NewUnverifiableError("next_from_ms is %d after %d candles", answer.NextFromMs, len(answer.Candles))
+	}
+	result.next = answer.NextFromMs
+	for index, candle := range answer.Candles {
+		if err := checkCandle(&candle, window.fromMs+int64(index)*intervalMs, window.toMs); err != nil {
+			return result, err
+		}
+		convert := func(price schema.CandlePrice) CandlePrice { return CandlePrice{price.Price.Value(), price.Round} }
+		result.items = append(result.items, Candle{window.pair, candle.StartMs, convert(candle.Open), convert(candle.High),
+			convert(candle.Low), convert(candle.Close), candle.PricedCount, candle.Gaps, candle.IsComplete})
+	}
+	if !needsProofs {
+		return result, nil
+	}
+	return result, c.proveCandles(ctx, e, window, intervalMs, answer.Candles)
+}
+
+// checkCandle checks that candle starts at startMs, before toMs, and that its four prices can be those of one interval.
+func checkCandle(candle *schema.Candle, startMs, toMs int64) error {
+	if candle.StartMs != startMs || startMs >= toMs {
+		return trust.NewUnverifiableError("candle has start_ms %d, expected %d and below %d", candle.StartMs, startMs, toMs)
+	}
+	for _, price := range candle.ListPrices() {
+		isPriced := candle.PricedCount > 0
+		if (price.Price != chain.NoPrice) != isPriced || (price.Round != 0) != isPriced || price.Round > chain.MaxRound ||
+			price.Price < candle.Low.Price || price.Price > candle.High.Price ||
+			price.Round < candle.Open.Round || price.Round > candle.Close.Round {
+			return trust.NewUnverifiableError("the prices, rounds and priced_count of the candle at %s contradict each other",
+				formatTime(startMs))
+		}
+	}
+	return nil
+}
+
+// proveCandles fetches the round of each price from e, so that a forged candle counts as a failure of e.
+func (c *Client) proveCandles(
+	ctx context.Context, e *apiclient.Client, window pairWindow, intervalMs int64, candles []schema.Candle,
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentProofs)
+	for _, candle := range candles {
+		endMs, isRequested := min(candle.StartMs+intervalMs, window.toMs), map[schema.CandlePrice]bool{{}: true}
+		for _, price := range candle.ListPrices() {
+			if isRequested[price] {
+				continue
+			}
+			isRequested[price] = true
+			group.Go(func() error {
+				results, err := c.fetchPairRange(ctx, e, window.pair, price.Round, 1)
+				if err != nil {
+					return err
+				}
+				if proven, header := results[0], results[0].header; header.Round != price.Round || proven.result.Price != price.Price ||
+					header.TimestampMs < candle.StartMs || header.TimestampMs >= endMs {
+					return trust.NewUnverifiableError("round %d does not certify price %s of %s in the candle at %s",
+						price.Round, price.Price, window.pair, formatTime(candle.StartMs))
+				}
+				return nil
+			})
+		}
+	}
+	return group.Wait()
+}

@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
+)
+
+const (
+	// seriesPageResults take at most half of schema.MaxJSONBytes.
+	seriesPageResults = 10_000
+	// The API takes a time below minTimeMs for one in seconds, and none above maxTimeMs. No round lies outside of them.
+	minTimeMs, maxTimeMs = 1e10 + 1, 1 << 48
+)
+
+// newPairWindow normalizes pair, and clamps the end to the times that the API accepts.
+func newPairWindow(pair string, from, to time.Time) (pairWindow, error) {
+	pair, err := chain.NormalizePair(pair)
+	window := pairWindow{pair, from.UnixMilli(), min(to.UnixMilli(), maxTimeMs)}
+	if err == nil && (window.fromMs < minTimeMs || window.fromMs >= window.toMs) {
+		err = fmt.Errorf("from is %s and to is %s, expected a time after 1970 and a later one",
+			formatTime(window.fromMs), formatTime(to.UnixMilli()))
+	}
+	return window, err
+}
+
+// FindRoundAfter returns the number r for which exactly the published rounds from r on have a header timestamp of at least at.
+// If no round has reached at yet, r follows the latest round, and isFinal is false.
+func (c *Client) FindRoundAfter(ctx context.Context, at time.Time) (round uint64, isFinal bool, err error) {
+	if at.UnixMilli() < minTimeMs {
+		return 1, true, nil
+	}
+	if at.UnixMilli() > c.trust.GetCheckpoint().Header.TimestampMs {
+		if _, err := c.GetLatestRound(ctx); err != nil && !errors.Is(err, ErrStale) {
+			return 0, false, err
+		}
+		if latest := &c.trust.GetCheckpoint().Header; at.UnixMilli() > latest.TimestampMs {
+			return latest.Round + 1, false, nil
+		}
+	}
+	timeMs := at.UnixMilli() - 1
+	rounds, err := readRoundsAround(ctx, c, timeMs, func(ctx context.Context, e *apiclient.Client, query string) ([]pairResult, error) {
+		return c.fetchPairResults(ctx, e, c.genesis.Committee.Pairs[0], query, 2)
+	})
+	switch {
+	case err != nil:
+		return 0, false, err
+	case rounds[0].header.TimestampMs > timeMs:
+		return 1, true, nil
+	}
+	return rounds[0].header.Round + 1, true, nil
+}
+
+// ReadPriceHistory yields the verified result of pair in every published round whose header timestamp is in [from, to), up to the
+// latest round. It ends after an error. Its memory does not depend on the range.
+func (c *Client) ReadPriceHistory(ctx context.Context, pair string, from, to time.Time) iter.Seq2[HistoryEntry, error] {
+	return func(yield func(HistoryEntry, error) bool) {
+		var first, end uint64
+		_, err := newPairWindow(pair, from, to)
+		if err == nil {
+			end, _, err = c.FindRoundAfter(ctx, to)
+		}
+		if err == nil {
+			first, _, err = c.FindRoundAfter(ctx, from)
+		}
+		if err != nil {
+			yield(HistoryEntry{}, err)
+			return
+		}
+		for entry, err := range c.ReadPriceHistoryByRound(ctx, pair, first, end-1) {
+			if err == nil && entry.Round >= end || !yield(entry, err) {
+				return
+			}
+		}
+	}
+}
+
+// ReadPriceHistoryByRound yields the verified results of pair from round first on, up to the first published round that is at least
+// last. So the final entry proves any gap at the end. It ends after an error, such as ErrNotPublished.
+func (c *Client) ReadPriceHistoryByRound(ctx context.Context, pair string, first, last uint64) iter.Seq2[HistoryEntry, error] {
+	if first > last {
+		return func(func(HistoryEntry, error) bool) {}
+	}
+	if err := checkRoundNumber(first); err != nil {
+		return yieldError[HistoryEntry](err)
+	}
+	cursors := pageRange{int64(first), int64(min(last, chain.MaxRound)) + 1, int64(first), MaxRangeRounds}
+	return iteratePages(ctx, cursors, func(ctx context.Context, from, to int64) (page[HistoryEntry], error) {
+		entries, err := c.GetPriceHistory(ctx, pair, uint64(from), int(to-from))
+		if err != nil {
+			return page[HistoryEntry]{}, err
+		}
+		if index := slices.IndexFunc(entries, func(entry HistoryEntry) bool { return int64(entry.Round) >= to-1 }); index >= 0 {
+			entries = entries[:index+1]
+		}
+		return page[HistoryEntry]{entries, int64(entries[len(entries)-1].Round) + 1}, nil
+	})
+}
+
+// ReadUnverifiedPriceHistory is ReadPriceHistory without any proof, so every entry is only the endpoint's claim.
+// It omits the rounds that do not list pair.
+func (c *Client) ReadUnverifiedPriceHistory(ctx context.Context, pair string, from, to time.Time) iter.Seq2[HistoryEntry, error] {
+	window, err := newPairWindow(pair, from, to)
+	if err != nil {
+		return yieldError[HistoryEntry](err)
+	}
+	// A span has slightly fewer periods than a page has results, because timestamps vary.
+	cursors := pageRange{window.fromMs, window.toMs, max(window.fromMs, c.genesis.GenesisTimeMs),
+		seriesPageResults * c.genesis.PeriodMs * 99 / 100}
+	return iteratePages(ctx, cursors, func(ctx context.Context, fromMs, toMs int64) (page[HistoryEntry], error) {
+		return tryEndpoints(ctx, c, failover.BulkRead, func(ctx context.Context, e *apiclient.Client) (page[HistoryEntry], error) {
+			return c.fetchSeries(ctx, e, pairWindow{window.pair, fromMs, toMs})
+		})
+	})
+}
+
+func (c *Client) fetchSeries(ctx context.Context, e *apiclient.Client, window pairWindow) (result page[HistoryEntry], _ error) {
+	path := fmt.Sprintf("/v1/series/%s?from_ms=%d&to_ms=%d&limit=%d", window.pair, window.fromMs, window.toMs, seriesPageResults)
+	answer, err := apiclient.GetJSON[schema.SeriesPage](ctx, e, path, seriesPageResults)
+	if err != nil {
+		return result, err
+	}
+	result.items = make([]HistoryEntry, len(answer.Results))
+	nextMs := window.fromMs
+	for index := range answer.Results {
+		row := &answer.Results[index]
+		if row.TimestampMs < nextMs || row.TimestampMs >= window.toMs || row.Round > chain.MaxRound {
+			return result, trust.NewUnverifiableError("round %d has timestamp_ms %d, expected %d to %d", row.Round, row.TimestampMs,
+				nextMs, window.toMs-1)
+		}
+		nextMs = row.TimestampMs + 1
+		header := &chain.Header{Round: row.Round, TimestampMs: row.TimestampMs}
+		claimed := pairResult{header: header, isListed: true, isCertified: row.Status != schema.CodeUnknown}
+		if claimed.isCertified {
+			if claimed.result, err = row.ToResult(); err != nil {
+				return result, trust.MarkUnverifiable(err)
+			}
+		}
+		price, reason := c.convertPairResult(window.pair, claimed)
+		result.items[index] = HistoryEntry{row.Round, c.genesis.QuoteTimeMs(header), row.Incarnation, price, reason}
+	}
+	if result.next = answer.NextFromMs; result.next != 0 && (result.next != nextMs || len(result.items) == 0 || nextMs >= window.toMs) {
+		return result, trust.NewUnverifiableError("next_from_ms is %d after %d results", result.next, len(result.items))
+	}
+	if result.next == 0 && answer.ReachesEnd {
+		result.next = window.toMs
+	}
+	return result, nil
+}
