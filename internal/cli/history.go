@@ -1,122 +1,199 @@
 package cli
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"iter"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/api/schema"
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 )
 
-const defaultHistoryRounds = 100
+const (
+	defaultHistoryRounds = 100
+	historyColumns       = "round,time,pair,status,price,low,high,counted_weight,estimate,lower_bound,upper_bound,evidence_age_ms,reason"
+)
+
+// roundOrTimeFlag is a round number, or else a time with its zone.
+type roundOrTimeFlag struct {
+	round decimalFlag
+	time  timeFlag
+}
+
+func (f *roundOrTimeFlag) Type() string { return "round|time" }
+
+func (f *roundOrTimeFlag) String() string {
+	return cmp.Or(f.time.String(), formatCSVCount(uint64(f.round)))
+}
+
+func (f *roundOrTimeFlag) Set(text string) error {
+	*f = roundOrTimeFlag{}
+	if strings.Trim(text, "0123456789 ") == "" {
+		return f.round.Set(text)
+	}
+	if f.time.Set(text) != nil {
+		return errors.New("expected a decimal round number, or a time with its zone such as 2027-01-08T09:30:00Z")
+	}
+	return nil
+}
 
 type historyOptions struct {
-	pair     string
+	tableOptions
+	start, end roundOrTimeFlag
+	// from and to are inclusive round numbers.
 	from, to uint64
-	isJSON   bool
 }
 
 func newHistoryCommand() *cobra.Command {
 	var reader readerFlags
 	var options historyOptions
 	command := &cobra.Command{
-		Use:     "history PAIR",
-		Short:   "Print one pair's verified result in each round of a range",
-		Example: "  oracle history BTC-USD --from 100 --to 200 --url http://127.0.0.1:8080 --genesis genesis.json",
-		Args:    withUsage(cobra.ExactArgs(1)),
-		RunE: func(command *cobra.Command, args []string) (err error) {
-			if options.pair, err = chain.NormalizePair(args[0]); err != nil {
-				return err
+		Use:   "history PAIR...",
+		Short: "Print the verified results of some pairs in each round of a range",
+		Example: "  oracle history BTC-USD --from 100 --to 200 --url http://127.0.0.1:8080 --genesis genesis.json\n" +
+			"  oracle history BTC-USD ETH-USD --from 2027-01-08T09:30Z --csv --url http://127.0.0.1:8080 --genesis genesis.json",
+		Args: withUsage(cobra.MinimumNArgs(1)),
+		RunE: func(command *cobra.Command, args []string) error {
+			start, end := &options.start, &options.end
+			switch {
+			case end.round != 0 && start.round > end.round:
+				return fmt.Errorf("--from is %s, expected at most --to, which is %s", start, end)
+			case !end.time.IsZero() && !start.time.Before(end.time.Time):
+				return fmt.Errorf("--from is %s, expected a time before --to, which is %s", start, end)
+			case options.isUnverified && (start.time.IsZero() || end.round != 0):
+				return errors.New("--unverified needs a time as --from, and as any --to")
+			case options.isUnverified:
+				return options.runTable(command, &reader, args, options.printUnverifiedHistory)
 			}
-			if options.to != 0 && options.from > options.to {
-				return fmt.Errorf("--from is %d, expected at most --to, which is %d", options.from, options.to)
-			}
-			output := bufio.NewWriter(command.OutOrStdout())
-			err = reader.runWithClient(func(oracle *client.Client) error { return options.printHistory(command.Context(), oracle, output) })
-			return errors.Join(err, output.Flush())
+			return options.runTable(command, &reader, args, options.printHistory)
 		},
 	}
 	reader.register(command)
-	command.Flags().Var((*decimalFlag)(&options.from), "from", "the first round (default: 99 before the last, or the node's first)")
-	command.Flags().Var((*decimalFlag)(&options.to), "to", "the last round (default: the latest)")
-	command.Flags().BoolVar(&options.isJSON, "json", false, "print one JSON object per line")
+	options.registerFlags(command)
+	command.Flags().Var(&options.start, "from", "the first round, or a time (default: 99 before the last, or the node's first)")
+	command.Flags().Var(&options.end, "to", "the last round, or an exclusive time (default: the latest round)")
 	return command
 }
 
-// completeRange sets the default bounds. The default start is no earlier than the history of the endpoints.
-func (o *historyOptions) completeRange(ctx context.Context, oracle *client.Client) error {
-	if o.to == 0 {
+// resolveRange sets the round numbers. The default start is no earlier than the history of the endpoints.
+func (o *historyOptions) resolveRange(ctx context.Context, oracle *client.Client) (err error) {
+	o.from, o.to = uint64(o.start.round), uint64(o.end.round)
+	if !o.end.time.IsZero() {
+		if o.to, _, err = oracle.FindRoundAfter(ctx, o.end.time.Time); err != nil {
+			return err
+		}
+		o.to--
+	} else if o.to == 0 {
 		if _, err := oracle.GetLatestRound(ctx); err != nil && !errors.Is(err, client.ErrStale) {
 			return err
 		}
 		o.to = max(oracle.Checkpoint().Header.Round, o.from)
+	}
+	if !o.start.time.IsZero() {
+		o.from, _, err = oracle.FindRoundAfter(ctx, o.start.time.Time)
+		return err
 	}
 	if o.from != 0 {
 		return nil
 	}
 
 	o.from = max(o.to, defaultHistoryRounds) - defaultHistoryRounds + 1
-	_, err := oracle.GetPriceHistory(ctx, o.pair, o.from, 1)
+	_, err = oracle.GetPriceHistory(ctx, o.pairs[0], o.from, 1)
 	if refusal, ok := errors.AsType[*schema.Error](err); ok && refusal.Code == schema.CodePruned && refusal.NextRound <= o.to {
 		o.from = max(o.from, refusal.NextRound)
 	}
 	return nil
 }
 
-// printHistory fails with client.ErrNotListed if no round of the range lists the pair.
-func (o *historyOptions) printHistory(ctx context.Context, oracle *client.Client, output io.Writer) error {
-	if err := o.completeRange(ctx, oracle); err != nil {
+func getEntryRound(entry client.HistoryEntry) int64 { return int64(entry.Round) }
+
+// printHistory fails with client.ErrNotListed if no round of the range lists one of the pairs.
+func (o *historyOptions) printHistory(ctx context.Context, oracle *client.Client) error {
+	if err := o.resolveRange(ctx, oracle); err != nil {
 		return err
 	}
-	var notListed error
-	isListed := false
-	for from := o.from; from <= o.to; {
-		entries, err := oracle.GetPriceHistory(ctx, o.pair, from, int(min(o.to-from, client.MaxRangeRounds-1))+1)
-		if err != nil {
-			return err
+	o.printHeader()
+	notListed, isListed, nextRound := map[string]error{}, map[string]bool{}, o.from
+	readEntries := func(pair string) iter.Seq2[client.HistoryEntry, error] {
+		return oracle.ReadPriceHistoryByRound(ctx, pair, o.from, o.to)
+	}
+	err := mergePairs(o.pairs, readEntries, getEntryRound, func(pair string, entry client.HistoryEntry) error {
+		o.progress.showProgress(int64(entry.Round), int64(o.from), int64(o.to))
+		o.printMissingRounds(nextRound, entry)
+		if nextRound = entry.Round + 1; entry.Round > o.to {
+			return nil
 		}
-		for _, entry := range entries {
-			if err := o.printEntry(output, from, entry); err != nil {
-				return err
-			}
-			from = entry.Round + 1
-			switch {
-			case entry.Round > o.to:
-			case errors.Is(entry.Reason, client.ErrNotListed):
-				notListed = entry.Reason
-			default:
-				isListed = true
-			}
+		if errors.Is(entry.Reason, client.ErrNotListed) {
+			notListed[pair] = entry.Reason
+		} else {
+			isListed[pair] = true
+		}
+		return o.printEntry(pair, entry)
+	})
+	for _, pair := range o.pairs {
+		if err == nil && !isListed[pair] {
+			err = notListed[pair]
 		}
 	}
-	if isListed {
-		return nil
-	}
-	return notListed
+	return err
 }
 
-// printEntry prints the skipped and unknown rounds from round from on, and then entry, as far as they are in the range.
-func (o *historyOptions) printEntry(output io.Writer, from uint64, entry client.HistoryEntry) error {
-	if !o.isJSON {
-		unknownEnd := entry.Incarnation
-		if errors.Is(entry.Reason, client.ErrUnknown) {
-			unknownEnd = entry.Round
+func (o *historyOptions) printUnverifiedHistory(ctx context.Context, oracle *client.Client) error {
+	from, to := o.start.time.Time, o.end.time.Time
+	if to.IsZero() {
+		to = from.AddDate(1000, 0, 0)
+	}
+	o.printHeader()
+	readEntries := func(pair string) iter.Seq2[client.HistoryEntry, error] {
+		return oracle.ReadUnverifiedPriceHistory(ctx, pair, from, to)
+	}
+	lastMs := min(to.UnixMilli(), time.Now().UnixMilli())
+	return mergePairs(o.pairs, readEntries, getEntryRound, func(pair string, entry client.HistoryEntry) error {
+		o.progress.showProgress(entry.TimestampMs, from.UnixMilli(), lastMs)
+		return o.printEntry(pair, entry)
+	})
+}
+
+func (o *historyOptions) printHeader() {
+	if o.isCSV {
+		_ = o.printCSV(historyColumns) // A failure repeats in the next write.
+	}
+}
+
+// printMissingRounds prints the skipped and unknown rounds from round from up to entry, as far as they are in the range.
+func (o *historyOptions) printMissingRounds(from uint64, entry client.HistoryEntry) {
+	if o.isJSON || o.isCSV {
+		return
+	}
+	unknownEnd := entry.Incarnation
+	if errors.Is(entry.Reason, client.ErrUnknown) {
+		unknownEnd = entry.Round
+	}
+	fmt.Fprint(o.output, formatMissingRounds(from-1, min(entry.Round, o.to+1), unknownEnd))
+}
+
+func (o *historyOptions) printEntry(pair string, entry client.HistoryEntry) error {
+	result := newPairOutput(pair, entry.Price, entry.Reason)
+	switch {
+	case o.isJSON:
+		return printJSON(o.output, priceOutput{pairOutput: result, Round: entry.Round, TimestampMs: entry.TimestampMs}, nil)
+	case o.isCSV:
+		var ageMs string
+		if result.EvidenceAge.IsKnown {
+			ageMs = strconv.FormatInt(result.EvidenceAge.Duration.Milliseconds(), 10)
 		}
-		fmt.Fprint(output, formatMissingRounds(from-1, min(entry.Round, o.to+1), unknownEnd))
+		return o.printCSV(formatCSVCount(entry.Round), formatTimestamp(entry.TimestampMs), pair, result.Status,
+			formatCSVDecimal(result.Price), formatCSVDecimal(result.Low), formatCSVDecimal(result.High),
+			formatCSVCount(result.CountedWeight), formatCSVDecimal(result.Estimate), formatCSVDecimal(result.LowerBound),
+			formatCSVDecimal(result.UpperBound), ageMs, result.Reason.String())
 	}
-	if entry.Round > o.to {
-		return nil
-	}
-	result := newPairOutput(o.pair, entry.Price, entry.Reason)
-	if o.isJSON {
-		return printJSON(output, priceOutput{pairOutput: result, Round: entry.Round, TimestampMs: entry.TimestampMs}, nil)
-	}
-	_, err := fmt.Fprintf(output, "%s  %s\n", formatRound(entry.Round, entry.TimestampMs, false), formatResult(result))
+	_, err := fmt.Fprintf(o.output, "%s  %s\n", formatRound(entry.Round, entry.TimestampMs, false), formatResult(result))
 	return err
 }
