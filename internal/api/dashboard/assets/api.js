@@ -31,6 +31,9 @@ import { formatInteger } from "./format.js";
  * @typedef {Round & {committee: Committee, reveals: Reveals | undefined, byteCount: number}} Snapshot
  * @typedef {{incarnation: number, previous_round: number, timestamp_ms: number}} Restart The first header after one.
  * @typedef {Pick<Round, "round" | "timestampMs" | "committeeHash" | "counted"> & {result: Result}} Point
+ * @typedef {{no_price?: number, not_listed?: number, skipped?: number, unknown?: boolean}} Gaps
+ * @typedef {Partial<Record<"open" | "high" | "low" | "close", {price: string, round: number}>>} CandlePrices
+ * @typedef {CandlePrices & {start_ms: number, priced_count: number, gaps?: Gaps, complete: boolean}} Candle
  * @typedef {{round: number, timestamp_ms: number, committee_hash: string, counted: string, prices: [Result & {status: string}]}} JsonRound
  */
 
@@ -187,6 +190,30 @@ export async function fetchPoints(pair, from, to, signal) {
       counted,
       result,
     }));
+}
+
+/**
+ * Requests only the candles from the first one that `known` lacks or has incomplete, so that a live chart rereads one interval.
+ * @param {string} pair
+ * @param {{fromMs: number, toMs: number, intervalMs: number}} range
+ * @param {Candle[]} known Consecutive candles of the same pair and interval.
+ * @param {AbortSignal} signal
+ */
+export async function fetchCandles(pair, { fromMs, toMs, intervalMs }, known, signal) {
+  const kept = known.filter(({ start_ms }) => start_ms >= fromMs && start_ms < toMs);
+  // Earlier incomplete ones lack rounds of the node's past, and stay until the selection changes.
+  const candles = kept[0]?.start_ms === fromMs ? kept.slice(0, kept.findLastIndex(({ complete }) => complete) + 1) : [];
+  /** @type {number | undefined} */
+  let nextMs = fromMs + candles.length * intervalMs;
+  while (nextMs !== undefined && nextMs < toMs) {
+    const path = `candles/${encodeURIComponent(pair)}?from_ms=${nextMs}&to_ms=${toMs}&interval_ms=${intervalMs}`;
+    const page = /** @type {{candles: Candle[], next_from_ms?: number}} */ (
+      await fetchJson(path, signal, LARGE_RESPONSE_TIMEOUT_MS)
+    );
+    candles.push(...page.candles);
+    nextMs = page.next_from_ms;
+  }
+  return candles;
 }
 
 /** Returns undefined if the round does not list `pair`. @param {Snapshot} snapshot @param {string} pair */

@@ -1,4 +1,4 @@
-import { getElement, setText } from "./dom.js";
+import { appendShape, getElement, setText } from "./dom.js";
 import { formatDateTime, formatInteger, formatPrice } from "./format.js";
 import { getMedian, summarizeResult } from "./results.js";
 import { holdRound } from "./selection.js";
@@ -40,21 +40,66 @@ function findValues({ result }) {
   return median === undefined ? undefined : { median: Number(median), low: Number(low), high: Number(high) };
 }
 
-/** @param {Point[]} points @param {Point} first @param {Point} last @param {Element} svg */
-function computeLayout(points, first, last, { clientWidth, clientHeight }) {
-  const values = points.flatMap((point) => Object.values(findValues(point) ?? {})).filter(Number.isFinite);
+/** Returns the vertical scale of `values`, and the area that its labels leave. @param {number[]} values @param {Element} svg */
+export function computeScale(values, { clientWidth, clientHeight }) {
   const ticks = values.length === 0 ? [] : computeTicks(Math.min(...values), Math.max(...values));
   const minValue = ticks[0] ?? 0;
   const maxValue = ticks.at(-1) ?? 1;
 
-  const width = clientWidth - 12 - LABEL_CHARACTER_WIDTH * Math.max(0, ...ticks.map((tick) => formatTick(tick).length));
-  const bottom = clientHeight - BOTTOM_MARGIN;
+  const width = Math.max(
+    0,
+    clientWidth - 12 - LABEL_CHARACTER_WIDTH * Math.max(0, ...ticks.map((tick) => formatTick(tick).length)),
+  );
+  const bottom = Math.max(TOP_MARGIN, clientHeight - BOTTOM_MARGIN);
+  /** @param {number} value */
+  const getY = (value) => bottom - (bottom - TOP_MARGIN) * Math.min(Math.max((value - minValue) / (maxValue - minValue), 0), 1);
+  return { ticks, width, top: TOP_MARGIN, bottom, getY };
+}
+
+/** @param {Element} svg @param {ReturnType<typeof computeScale>} scale @param {number} startMs @param {number} endMs */
+export function drawAxes(svg, { ticks, width, bottom, getY }, startMs, endMs) {
+  for (const tick of ticks) {
+    appendShape(svg, "line", { class: "gridline", x1: 0, x2: width, y1: getY(tick), y2: getY(tick) });
+    appendShape(svg, "text", { x: width + 8, y: getY(tick) + 4 }, formatTick(tick));
+  }
+
+  const startLabel = formatDateTime(startMs);
+  const endLabel = formatDateTime(endMs);
+  const hasRoomForDate = width > 2 * LABEL_CHARACTER_WIDTH * endLabel.length;
+  const showsDate = hasRoomForDate && startLabel.slice(0, 10) !== endLabel.slice(0, 10);
+  appendShape(svg, "text", { x: 0, y: bottom + 18 }, startLabel.replace(" UTC", ""));
+  appendShape(svg, "text", { x: "100%", y: bottom + 18, "text-anchor": "end" }, showsDate ? endLabel : endLabel.slice(11));
+}
+
+/** @param {Element} svg @param {MouseEvent} event @param {number[]} positions */
+export function findNearestIndex(svg, { clientX }, positions) {
+  const pointerX = clientX - svg.getBoundingClientRect().left;
+  const distances = positions.map((x) => Math.abs(x - pointerX));
+  return distances.indexOf(Math.min(...distances));
+}
+
+/**
+ * Returns the item that a key selects from the cursor at `index`, and then consumes the event.
+ * @template T
+ * @param {KeyboardEvent} event
+ * @param {T[]} items
+ * @param {number} index
+ */
+export function findKeyTarget(event, items, index) {
+  const step = event.key === "Enter" ? 0 : KEY_STEPS.get(event.key);
+  if (step === undefined || items.length === 0 || event.altKey || event.metaKey || event.ctrlKey) return undefined;
+  event.preventDefault();
+  return items[Math.min(Math.max(index + step, 0), items.length - 1)];
+}
+
+/** @param {Point[]} points @param {Point} first @param {Point} last @param {Element} svg */
+function computeLayout(points, first, last, svg) {
+  const scale = computeScale(points.flatMap((point) => Object.values(findValues(point) ?? {})).filter(Number.isFinite), svg);
+  const { width } = scale;
   const durationMs = last.timestampMs - first.timestampMs;
   /** @param {Point} point */
   const getX = (point) => (durationMs === 0 ? width : 3 + ((width - 3) * (point.timestampMs - first.timestampMs)) / durationMs);
-  /** @param {number} value */
-  const getY = (value) => bottom - (bottom - TOP_MARGIN) * Math.min(Math.max((value - minValue) / (maxValue - minValue), 0), 1);
-  return { first, last, ticks, width, bottom, getX, getY };
+  return { ...scale, first, last, getX };
 }
 
 /**
@@ -126,28 +171,17 @@ export class Chart {
   }
 
   /** @param {MouseEvent} event */
-  #findNearestRound({ clientX }) {
-    const pointerX = clientX - this.#svg.getBoundingClientRect().left;
-    const distances = this.#points.map((point) => Math.abs(this.#getX(point) - pointerX));
-    return this.#points[distances.indexOf(Math.min(...distances))]?.round;
+  #findNearestRound(event) {
+    return this.#points[findNearestIndex(this.#svg, event, this.#points.map(this.#getX))]?.round;
   }
 
   /** @param {KeyboardEvent} event */
   #handleKey = (event) => {
-    const step = event.key === "Enter" ? 0 : KEY_STEPS.get(event.key);
-    const point = this.#points[Math.min(Math.max(this.#cursorIndex + (step ?? 0), 0), this.#points.length - 1)];
-    if (step === undefined || point === undefined || event.altKey || event.metaKey || event.ctrlKey) return;
-    event.preventDefault();
+    const point = findKeyTarget(event, this.#points, this.#cursorIndex);
+    if (point === undefined) return;
     if (event.key === "Enter") holdRound(point.round);
     this.#moveCursor(event.key === "Enter" ? undefined : point.round);
   };
-
-  /** @param {string} tag @param {Record<string, string | number>} attributes @param {string} text */
-  #appendShape(tag, attributes, text = "") {
-    const shape = this.#svg.appendChild(document.createElementNS("http://www.w3.org/2000/svg", tag));
-    for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, String(value));
-    shape.textContent = text;
-  }
 
   #draw = () => {
     const first = this.#points[0];
@@ -166,28 +200,13 @@ export class Chart {
     const layout = computeLayout(this.#points, first, last, this.#svg);
     const { bottom, getX, getY } = layout;
     this.#getX = getX;
-    this.#drawAxes(layout);
+    drawAxes(this.#svg, layout, first.timestampMs, last.timestampMs);
     this.#drawPrices(layout);
     this.#drawUnpricedRounds(layout);
-    this.#appendShape("line", { class: "cursor", x1: getX(cursor), x2: getX(cursor), y1: TOP_MARGIN, y2: bottom });
+    appendShape(this.#svg, "line", { class: "cursor", x1: getX(cursor), x2: getX(cursor), y1: TOP_MARGIN, y2: bottom });
     const median = getMedian(cursor.result);
-    if (median) this.#appendShape("circle", { cx: getX(cursor), cy: getY(Number(median)), r: 4 });
+    if (median) appendShape(this.#svg, "circle", { cx: getX(cursor), cy: getY(Number(median)), r: 4 });
   };
-
-  /** @param {Layout} layout */
-  #drawAxes({ first, last, ticks, width, bottom, getY }) {
-    for (const tick of ticks) {
-      this.#appendShape("line", { class: "gridline", x1: 0, x2: width, y1: getY(tick), y2: getY(tick) });
-      this.#appendShape("text", { x: width + 8, y: getY(tick) + 4 }, formatTick(tick));
-    }
-
-    const startLabel = formatDateTime(first.timestampMs);
-    const endLabel = formatDateTime(last.timestampMs);
-    const hasRoomForDate = width > 2 * LABEL_CHARACTER_WIDTH * endLabel.length;
-    const showsDate = hasRoomForDate && startLabel.slice(0, 10) !== endLabel.slice(0, 10);
-    this.#appendShape("text", { x: 0, y: bottom + 18 }, startLabel.replace(" UTC", ""));
-    this.#appendShape("text", { x: "100%", y: bottom + 18, "text-anchor": "end" }, showsDate ? endLabel : endLabel.slice(11));
-  }
 
   /** @param {Layout} layout */
   #drawPrices({ getX, getY }) {
@@ -195,9 +214,9 @@ export class Chart {
       /** @param {"median" | "low" | "high"} field */
       const listCoordinates = (field) => vertices.map((vertex) => `${vertex.x},${getY(vertex[field])}`);
       const outline = [...listCoordinates("high"), ...listCoordinates("low").reverse()];
-      this.#appendShape("path", { class: "band", d: `M${outline.join(" ")}Z` });
+      appendShape(this.#svg, "path", { class: "band", d: `M${outline.join(" ")}Z` });
       // The zero-length ending draws a segment of one round as a dot.
-      this.#appendShape("path", { class: isFirm ? "median" : "estimate", d: `M${listCoordinates("median").join(" ")}h0` });
+      appendShape(this.#svg, "path", { class: isFirm ? "median" : "estimate", d: `M${listCoordinates("median").join(" ")}h0` });
     }
   }
 
@@ -207,7 +226,13 @@ export class Chart {
     for (const point of this.#points.filter(({ result }) => result.price === undefined)) {
       const left = Math.max(0, getX(point) - roundWidth / 2);
       const right = Math.min(width, getX(point) + roundWidth / 2);
-      this.#appendShape("rect", { class: "no-price", x: left, y: TOP_MARGIN, width: right - left, height: bottom - TOP_MARGIN });
+      appendShape(this.#svg, "rect", {
+        class: "no-price",
+        x: left,
+        y: TOP_MARGIN,
+        width: right - left,
+        height: bottom - TOP_MARGIN,
+      });
     }
   }
 }

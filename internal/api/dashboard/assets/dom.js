@@ -8,6 +8,13 @@ export function getElement(id, type) {
 /** @param {Element} parent @param {string} tag */
 export const appendElement = (parent, tag) => parent.appendChild(document.createElement(tag));
 
+/** @param {Element} svg @param {string} tag @param {Record<string, string | number>} attributes @param {string} text */
+export function appendShape(svg, tag, attributes, text = "") {
+  const shape = svg.appendChild(document.createElementNS("http://www.w3.org/2000/svg", tag));
+  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, String(value));
+  shape.textContent = text;
+}
+
 /** Leaves an unchanged text node alone, which preserves the user's selection. @param {Element} element @param {string} text */
 export function updateText(element, text) {
   if (element.textContent !== text) element.textContent = text;

@@ -1,4 +1,5 @@
-import { fetchReveals, findResult } from "./api.js";
+import { fetchCandles, fetchReveals, findResult } from "./api.js";
+import { CandleChart, selectCandleRange } from "./candles.js";
 import { Chart } from "./chart.js";
 import { getElement, setFailureNote, setText } from "./dom.js";
 import { formatPrice } from "./format.js";
@@ -11,11 +12,14 @@ import { isValidPair, resolvePair, updateSelection } from "./selection.js";
 import { renderSummary } from "./summary.js";
 
 /**
- * @import { Snapshot } from "./api.js"
+ * @import { Candle, Snapshot } from "./api.js"
  * @import { ChartRange, History } from "./history.js"
  * @import { NodeState } from "./node-state.js"
  * @import { Selection } from "./selection.js"
  */
+
+const CANDLE_SECONDS = new Map(Object.entries({ "1m": 60, "1h": 3600, "1d": 86_400 }));
+const MAX_CANDLE_AGE_MS = 60_000;
 
 /**
  * Shows the fragment's value in the list `name`, or the list's default.
@@ -27,13 +31,23 @@ function syncList(name, { parameters }) {
   const options = [...list.options];
   const option = options.find(({ value }) => value === parameters.get(name)) ?? options.find((item) => item.defaultSelected);
   if (option && !option.selected) option.selected = true;
-  return Number(list.value);
+  return list.value;
+}
+
+/** `intervalSeconds` is 0 for the line. Beside candles, the members' table still needs some rounds. @param {Selection} selection */
+function selectChart(selection) {
+  const value = syncList("history", selection);
+  const intervalSeconds = CANDLE_SECONDS.get(value) ?? 0;
+  return { intervalSeconds, roundCount: intervalSeconds > 0 ? 60 : Number(value) };
 }
 
 /** The cards that show one round, and the requests that they need beside it. */
 export class Panels {
   #node;
   #chart = new Chart();
+  #candleChart = new CandleChart();
+  /** @type {Resource<{scope: string, candles: Candle[]}>} */
+  #candles;
   #priceTable;
   /** @type {Resource<Snapshot>} */
   #heldReveals;
@@ -55,6 +69,7 @@ export class Panels {
     this.#heldReveals = new Resource(onChange);
     this.#changeBase = new Resource(onChange);
     this.#history = new Resource(onChange);
+    this.#candles = new Resource(onChange);
 
     getElement("member-search", HTMLInputElement).addEventListener("input", onChange);
     for (const name of ["change", "history"]) {
@@ -68,6 +83,7 @@ export class Panels {
   resetPastRounds() {
     this.#heldReveals.reset();
     this.#history.reset();
+    this.#candles.reset();
     this.#changeBase.reset();
   }
 
@@ -77,7 +93,7 @@ export class Panels {
     if (isHeld) this.#heldReveals.refresh("", shown.round, (signal) => fetchReveals(shown.round, signal));
     else this.#heldReveals.reset();
 
-    const windowSeconds = syncList("change", selection);
+    const windowSeconds = Number(syncList("change", selection));
     const status = this.#node.status.value;
     if (status !== undefined) {
       const roundCount = Math.max(1, Math.round((1000 * windowSeconds) / status.period_ms));
@@ -87,6 +103,7 @@ export class Panels {
     this.#lastShown = shown;
 
     this.#refreshHistory(shown, selection);
+    this.#refreshCandles(shown, selection);
   }
 
   /** @param {Snapshot} shown @param {Selection} selection */
@@ -106,7 +123,11 @@ export class Panels {
     else setText("pair-price", result ? "No price" : "Not listed", "figure warning");
     setText("pair-detail", result ? describeResult(result) : "");
     this.#chart.render(points, shown.round);
-    setFailureNote("history-note", "History", this.#history.problem);
+    const { intervalSeconds } = selectChart(selection);
+    const loaded = this.#candles.value;
+    getElement("history", HTMLElement).classList.toggle("shows-candles", intervalSeconds > 0);
+    this.#candleChart.render(loaded?.scope === `${pair} ${intervalSeconds}` ? loaded.candles : [], shown.timestampMs);
+    setFailureNote("history-note", "History", (intervalSeconds > 0 ? this.#candles : this.#history).problem);
 
     const reveals = isHeld ? this.#heldReveals : this.#node.reveals;
     const missingNames = isHeld ? [] : (status?.missing_members ?? []);
@@ -121,13 +142,32 @@ export class Panels {
   }
 
   /** @param {Snapshot} shown @param {Selection} selection */
+  #refreshCandles(shown, selection) {
+    const [resource, pair] = [this.#candles, this.#selectPair(shown, selection)];
+    const { intervalSeconds } = selectChart(selection);
+    if (intervalSeconds === 0 || !isValidPair(pair)) {
+      resource.reset();
+      return;
+    }
+    const latestMs = Math.max(shown.timestampMs, this.#node.latest.value?.timestampMs ?? 0);
+    const range = selectCandleRange(1000 * intervalSeconds, shown.timestampMs, latestMs);
+    // The node reads every round of the open candle, so a long one is refreshed less often.
+    const version = `${range.toMs} ${Math.floor(Math.min(latestMs, range.toMs) / Math.min(range.intervalMs / 30, MAX_CANDLE_AGE_MS))}`;
+    const scope = `${pair} ${intervalSeconds}`;
+    resource.refresh(scope, version, async (signal) => ({
+      scope,
+      candles: await fetchCandles(pair, range, resource.value?.candles ?? [], signal),
+    }));
+  }
+
+  /** @param {Snapshot} shown @param {Selection} selection */
   #refreshHistory(shown, selection) {
     const history = this.#history;
     const heldRound = selection.target && shown.round;
     const latest = this.#node.latest.value;
     // A held round can arrive before the status that announces it.
     const newest = latest && latest.round >= shown.round ? latest : shown;
-    const range = selectRange(syncList("history", selection), newest.round, heldRound, this.#chartRange);
+    const range = selectRange(selectChart(selection).roundCount, newest.round, heldRound, this.#chartRange);
     // A range that was chosen without the latest round is not centered.
     this.#chartRange = latest && range;
 
