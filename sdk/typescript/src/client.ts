@@ -1,5 +1,6 @@
 import { stringify } from "lossless-json";
 import { type Average, type AverageInput, computeAverage, GapError } from "./chain/average.js";
+import { type Candle, MAX_CANDLE_INTERVAL_MS } from "./chain/candles.js";
 import { Committee } from "./chain/committee.js";
 import { Genesis } from "./chain/genesis.js";
 import { parseFile } from "./chain/json.js";
@@ -10,10 +11,11 @@ import { findLastPricedRound } from "./failover/last-price.js";
 import type { PairListing } from "./failover/listings.js";
 import { readAverageInputs, readRoundAtTime } from "./failover/ranges.js";
 import { Reader } from "./failover/reader.js";
+import { fetchCandlePage, iterateHistory, iteratePages, iterateSeries, readProvenCandlePage } from "./failover/series.js";
 import { Subscription } from "./failover/subscription.js";
 import { readUpdate } from "./failover/update.js";
 import { type RoundSelection, selectResult, Verifier } from "./failover/verifier.js";
-import { checkEndpoints, checkInteger, parsePairs, parseTime } from "./options.js";
+import { checkEndpoints, checkInteger, parsePairs, parseTime, parseWindow } from "./options.js";
 import type { ClientOptions, ReadOptions, RoundOptions, SubscribeOptions, UpdateOptions } from "./options.js";
 import { Endpoint, ignoreEndpointError } from "./transport/endpoint.js";
 import type { BoundedPrice, Price, Result } from "./chain/values.js";
@@ -246,6 +248,57 @@ export class OracleClient {
       trust.checkNoTruncationSince(lastTruncation);
       return checkComplete(computeAverage(genesis, pair, fromMs, toMs, inputs));
     }
+  }
+
+  /**
+   * Yields one candle for each `intervalMs` from `from` on. The last ends at `to`, or holds the newest round. Each of the four prices is
+   * verified as the firm price of its round, in the interval. That it is the first, highest, lowest or last is the endpoint's claim.
+   */
+  readCandles(
+    pair: string,
+    from: Date | number,
+    to: Date | number,
+    intervalMs: number,
+    { signal }: ReadOptions = {},
+  ): AsyncGenerator<Candle, void> {
+    checkInteger("intervalMs", intervalMs, MAX_CANDLE_INTERVAL_MS);
+    return iteratePages(this.#reader, parseWindow(pair, from, to), signal, (source, window) =>
+      readProvenCandlePage(this.#verifier, source, window, intervalMs),
+    );
+  }
+
+  /** Is `readCandles` without any proof, and so needs one request for thousands of candles. */
+  readUnverifiedCandles(
+    pair: string,
+    from: Date | number,
+    to: Date | number,
+    intervalMs: number,
+    { signal }: ReadOptions = {},
+  ): AsyncGenerator<Candle, void> {
+    checkInteger("intervalMs", intervalMs, MAX_CANDLE_INTERVAL_MS);
+    return iteratePages(this.#reader, parseWindow(pair, from, to), signal, (source, window) =>
+      fetchCandlePage(source, window, intervalMs),
+    );
+  }
+
+  /** Yields the verified result of each certified round that lists `pair`, from `from` up to but excluding `to`, or to the latest round. */
+  readPriceHistory(
+    pair: string,
+    from: Date | number,
+    to: Date | number,
+    { signal }: ReadOptions = {},
+  ): AsyncGenerator<Result, void> {
+    return iterateHistory(this.#reader, parseWindow(pair, from, to), signal);
+  }
+
+  /** Is `readPriceHistory` without any proof, so every result is only the endpoint's claim. */
+  readUnverifiedPriceHistory(
+    pair: string,
+    from: Date | number,
+    to: Date | number,
+    { signal }: ReadOptions = {},
+  ): AsyncGenerator<Result, void> {
+    return iterateSeries(this.#reader, parseWindow(pair, from, to), signal);
   }
 
   /** Returns the pairs of the newest round whatever its age, with pending listings and delistings, and the delisted pairs. */

@@ -1,4 +1,5 @@
 export { type Average, type Gap, GapError } from "./chain/average.js";
+export type { Candle, CandlePrice } from "./chain/candles.js";
 export type { Rate, RateLeg } from "./chain/rate.js";
 export type { TrustedHeader } from "./chain/schema.js";
 export { type BoundedPrice, type Bounds, NoPriceError, type Price, type Reason, type Result } from "./chain/values.js";

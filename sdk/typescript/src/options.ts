@@ -1,4 +1,5 @@
 import type { EndpointErrorHandler } from "./failover/pool.js";
+import type { PairWindow } from "./failover/series.js";
 import { MAX_PAIR_COUNT, parsePair } from "./chain/schema.js";
 import type { TruncatedError } from "./util/errors.js";
 
@@ -72,6 +73,16 @@ export function parsePairs(pairs: readonly string[] | undefined): string[] | und
   const uniquePairs = [...new Set(pairs.map(parsePair))];
   checkInteger("pairs.length", uniquePairs.length, MAX_PAIR_COUNT);
   return uniquePairs;
+}
+
+/** Clamps the end to the times that the API accepts. */
+export function parseWindow(pair: string, from: Date | number, to: Date | number): PairWindow {
+  const window = { pair: parsePair(pair), fromMs: parseTime("from", from), toMs: Math.min(parseTime("to", to), 2 ** 48) };
+  if (window.fromMs <= 1e10 || window.fromMs >= window.toMs)
+    throw new RangeError(
+      `from is ${window.fromMs} and to is ${window.toMs}, expected Unix milliseconds after 1970, in that order`,
+    );
+  return window;
 }
 
 export function parseTime(name: string, time: Date | number): number {

@@ -31,10 +31,11 @@ export function parsePair(text: string): string {
   return pair;
 }
 
-const defineInteger = (min = 0, max = Number.MAX_SAFE_INTEGER) =>
+export const defineInteger = (min = 0, max = Number.MAX_SAFE_INTEGER) =>
   v.pipe(v.number(), v.integer(), v.minValue(min), v.maxValue(max));
 const defineHex = (byteCount: number) => v.pipe(v.string(), v.length(2 * byteCount), v.regex(/^[0-9a-f]*$/));
-const defineList = <Item extends v.GenericSchema>(item: Item, maxLength: number) => v.pipe(v.array(item), v.maxLength(maxLength));
+export const defineList = <Item extends v.GenericSchema>(item: Item, maxLength: number) =>
+  v.pipe(v.array(item), v.maxLength(maxLength));
 const uint64Schema = v.pipe(v.bigint(), v.minValue(0n), v.maxValue(2n ** 64n - 1n));
 const hashSchema = defineHex(32);
 const bitmapSchema = v.pipe(v.string(), v.maxLength(1024), v.regex(/^(?:[0-9a-f]{2})*$/));
@@ -129,7 +130,7 @@ export const historyWindowSchema = v.object({
   leaves: defineHashes(MAX_WINDOW_LEAF_COUNT),
 });
 
-const resultSchema = v.object({
+export const resultSchema = v.object({
   pair: pairSchema,
   status: v.picklist(["priced", "no_price", "delisted", "unknown_pair"]),
   price: priceSchema,

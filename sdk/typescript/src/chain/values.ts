@@ -65,7 +65,7 @@ export class NoPriceError extends OracleError {
   }
 }
 
-export function createResult(source: PairResult, round: number, timestampMs: number): Result {
+export function createResult(source: Omit<PairResult, "status">, round: number, timestampMs: number): Result {
   const { pair, price, estimate, reason, last_priced_round: lastPricedRound } = source;
   const { lower_bound: lowerBound, upper_bound: upperBound, evidence_age_ms: evidenceAgeMs } = source;
   return { pair, price, estimate, lowerBound, upperBound, evidenceAgeMs, reason, lastPricedRound, round, timestampMs };

@@ -78,7 +78,7 @@ async function verifyPage(verifier: Verifier, source: Source, rounds: Round[], s
 }
 
 /** Yields consecutive verified rounds, from as many pages as it takes. Throws NotPublishedError if a time range is not final. */
-async function* readRange(verifier: Verifier, source: Source, range: NumberRange | TimeRange): AsyncGenerator<RangeEntry> {
+export async function* readRange(verifier: Verifier, source: Source, range: NumberRange | TimeRange): AsyncGenerator<RangeEntry> {
   const { pairs } = range;
   const toMs = "toMs" in range ? range.toMs : Infinity;
   let remainingCount = "limit" in range ? range.limit : Infinity;

@@ -18,7 +18,11 @@ const REQUEST_CLASSES = ["history", "stream", "latest"] as const;
 type RequestClass = (typeof REQUEST_CLASSES)[number];
 
 const classifyRequest = ({ path, query = {} }: ApiRequest): RequestClass =>
-  /^(rounds(\/\d+)?|history\/leaves)$/.test(path) || "round" in query ? "history" : path === "stream" ? "stream" : "latest";
+  /^(rounds(\/\d+)?|history\/leaves|(candles|series)\/.*)$/.test(path) || "round" in query
+    ? "history"
+    : path === "stream"
+      ? "stream"
+      : "latest";
 
 /** All clients of a process share the slots of an endpoint, because they share its memory. */
 const slotsByKey = new Map<string, LimitFunction>();
@@ -131,7 +135,7 @@ export class Endpoint {
 
   getJson<Value>(schema: v.GenericSchema<unknown, Value>, request: ApiRequest, signal: Signal): Promise<Value> {
     const send = (requestSignal: Signal) => this.#readJson(schema, request, requestSignal);
-    if (request.path === "rounds") return this.#priority.runRange(signal, send);
+    if (/^(rounds$|candles|series)/.test(request.path)) return this.#priority.runRange(signal, send);
     return classifyRequest(request) === "latest" ? this.#priority.prioritizeRequest(send(signal)) : send(signal);
   }
 

@@ -12,3 +12,9 @@ export async function collectUntil(
   }
   return snapshots;
 }
+
+export async function collectAll<Item>(items: AsyncIterable<Item>): Promise<Item[]> {
+  const collected: Item[] = [];
+  for await (const item of items) collected.push(item);
+  return collected;
+}
