@@ -52,28 +52,26 @@ func newYearFixture(b *testing.B) *yearFixture {
 		for pair := range f.results[index] {
 			result, shift := &f.results[index][pair], chain.Price(random.IntN(100_000))
 			result.Price, result.Low, result.High = result.Price+shift, result.Low+shift, result.High+shift
+			result.Estimate = result.Price
 		}
 		roots[index] = chain.NewResultTree(chain.FormatVersion, genesis.Committee, f.results[index]).Root()
 	}
 	isCertified := map[uint64]bool{roundsPerYear: true}
 	for index := range queryCount {
 		for kind, offsets := range [][]uint64{{client.MaxRangeRounds - 1}, {roundsPerHour}, {0, 1}} {
-			f.starts[kind][index] = 1 + random.Uint64N(roundsPerYear-client.MaxRangeRounds)
+			f.starts[kind][index] = 2 + random.Uint64N(roundsPerYear-client.MaxRangeRounds-1)
 			for _, offset := range offsets {
 				isCertified[f.starts[kind][index]+offset] = true
 			}
 		}
 	}
-	var rounds []*chain.Round
-	for number, parent := uint64(1), genesis.Header(); number <= roundsPerYear; number++ {
-		round := &chain.Round{Header: template.Header, Certificate: template.Certificate, Results: f.results[number%resultSetCount]}
-		header := &round.Header
-		header.Height, header.Round, header.PreviousRound, header.PreviousHash = 2*number, number, number-1, parent.Hash()
-		header.TimestampMs, header.ResultsRoot = genesis.SampleTimeMs(number), roots[number%resultSetCount]
+	rounds := []*chain.Round{template}
+	for number, round := uint64(2), template; number <= roundsPerYear; number++ {
+		round = linkRound(genesis, round, f.results[number%resultSetCount], roots[number%resultSetCount])
 		if isCertified[number] {
-			round.Certificate = f.network.Certify(header, chain.Finalize, 2*memberCount/3+1)
+			round.Certificate = f.network.Certify(&round.Header, chain.Finalize, 2*memberCount/3+1)
 		}
-		if rounds, parent = append(rounds, round), header; len(rounds) == appendedRounds || number == roundsPerYear {
+		if rounds = append(rounds, round); len(rounds) == appendedRounds || number == roundsPerYear {
 			require.NoError(b, f.node.Store.Append(rounds...))
 			rounds = nil
 		}
