@@ -9,3 +9,6 @@
 **Cause.** The queue forms at the limit on new connections, before any request can be classified.
 
 **What failed.** Accepting at twice the request limit moves that queue into the 256 connection slots. With 300 readers, the test then had 321 refusals, which a latest price can get too. That is worse than the delay.
+
+**What a fix needs.** A request can be classified only after its connection is accepted. So waiting reads of history would need slots of their own beyond `max_connections`, with open files reserved for them.
+That moves the limit from 256 readers to the number of those slots, and was not built. The priority that fixed SE70 applies only after the accept.

@@ -77,9 +77,9 @@ A write of 10 KB to a loopback socket took 10.5 µs in the profile. So the limit
 
 | Variant | Last subscriber, median round, ms | Gateway CPU per round, ms | Load average |
 |---|--:|--:|--:|
-| JSON paths, from cached fragments | 213 | 602 | 102 to 143 |
+| JSON paths, from cached fragments | 213, 134 | 602, 554 | 102 to 143, 46 to 77 |
 | A multiproof built and encoded for each subscriber | 278, 261, 181 | 734, 804, 688 | 64 to 143 |
-| **Words encoded once per round, and copied by cached indexes** | 110 | 427 | 56 to 73 |
+| **Words encoded once per round, and copied by cached indexes** | 110, 77 | 427, 407 | 56 to 73, 46 to 77 |
 
 The third wrong guess was that half the bytes would halve the time. The first multiproofs were slower than JSON: per subscriber, 6.5 µs built the proof, 9 µs encoded it, and collecting its garbage took 12 µs.
 Each word now has its own base64 padding, which costs 3% in size, so that an event is a concatenation of shared parts. The profile of the rounds alone fell from 500 to 250 ms of CPU per round, of which 105 ms are the writes.
