@@ -1,7 +1,9 @@
 package gateway
 
 import (
-	"errors"
+	"fmt"
+	"io"
+	"log/slog"
 	"net/http"
 	"strings"
 	"sync"
@@ -14,7 +16,6 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // retiredKeyForgeries continue a branch from round 1 with the keys of the genesis committee.
@@ -108,27 +109,82 @@ func TestRetiredKeysCannotForgeAPriceBesideAnHonestUpstream(t *testing.T) {
 	}
 }
 
-// The forged round is stale, so no cross-check precedes its write. The alarm stops only the latest values.
-func TestKnownRetiredKeysForgeAPastRoundOfACatchUp(t *testing.T) {
+// staleForgeries continue a branch from round 1 with a stale round of the genesis committee.
+var staleForgeries = map[string]func(*apitest.Network){
+	"next round":         func(*apitest.Network) {},
+	"restart":            func(forged *apitest.Network) { forged.Restart(5) },
+	"after the handover": func(forged *apitest.Network) { forged.AddRounds(20) },
+	"target of a jump":   func(forged *apitest.Network) { forged.AddRounds(150) },
+}
+
+func TestRetiredKeysCannotForgeAPastRoundOfACatchUp(t *testing.T) {
 	t.Parallel()
-	genuine, _ := newForgedBranch(func(*apitest.Network) {})
-	forged, isReleased := newBranch(genuine), make(chan struct{})
-	forged.AddRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
-	// The honest upstream answers every request for handovers at once.
-	honest := genuine.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("format=binary", isReleased)})
-	gateway := newGateway(t, genuine, forged.StartNode(t, apitest.NodeOptions{}).URL, honest.URL).start()
-	gateway.waitForResponse("/v1/rounds/2", http.StatusOK, "")
-	close(isReleased)
-	gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
-	var violation error
-	if _, body := gateway.get("/v1/rounds/2"); strings.Contains(body, forged.Tip.Header.Hash().String()) {
-		violation = errors.New("the gateway serves the forged round 2")
+	for name, forge := range staleForgeries {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			genuine, _ := newForgedBranch(func(*apitest.Network) {})
+			forged, isReleased := newBranch(genuine), make(chan struct{})
+			forge(forged)
+			header := forged.AddRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }}).Header
+			// The honest upstream answers every request for handovers and proofs at once.
+			honest := genuine.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("format=binary", isReleased)})
+			gateway := newGateway(t, genuine, forged.StartNode(t, apitest.NodeOptions{}).URL, honest.URL)
+			isRefused := notifyOnLog(gateway, "its committee has retired")
+			gateway.start()
+			select {
+			case <-isRefused:
+			case <-time.After(testTimeout):
+				require.Fail(t, "the gateway has not refused the forged rounds")
+			}
+			_, body := gateway.get(fmt.Sprint("/v1/rounds/", header.Round))
+			require.NotContains(t, body, header.Hash().String())
+			close(isReleased)
+			gateway.waitForResponse(fmt.Sprint("/v1/rounds/", header.Round), http.StatusOK,
+				genuine.Rounds[header.Round].Header.Hash().String())
+		})
 	}
-	knownbug.ExpectFailure(t, "CL312", violation)
+}
+
+// The lying upstream shows only a forged handover, under which no honest round has a proof.
+func TestForgedHandoverRaisesTheAlarmInsteadOfStallingACatchUp(t *testing.T) {
+	t.Parallel()
+	genuine, forged := newForgedBranch(retiredKeyForgeries["handover to other keys"])
+	lying := forged.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/v1/handovers" {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			next.ServeHTTP(w, r)
+		})
+	}})
+	gateway := newGateway(t, genuine, lying.URL, genuine.StartNode(t, apitest.NodeOptions{}).URL).start()
+	gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
+}
+
+// logWatcher calls onMatch for each log record that contains text.
+type logWatcher struct {
+	text    string
+	onMatch func()
+}
+
+func (w logWatcher) Write(record []byte) (int, error) {
+	if strings.Contains(string(record), w.text) {
+		w.onMatch()
+	}
+	return len(record), nil
+}
+
+// notifyOnLog returns a channel that is closed once the unstarted gateway logs text.
+func notifyOnLog(gateway *testGateway, text string) <-chan struct{} {
+	isLogged := make(chan struct{})
+	output := io.MultiWriter(gateway.t.Output(), logWatcher{text, sync.OnceFunc(func() { close(isLogged) })})
+	gateway.options.Logger = slog.New(slog.NewTextHandler(output, nil))
+	return isLogged
 }
 
 // The retired keys make a forged round 2 the uncertified base of a distant restart, so all real rounds look dropped.
-func TestKnownForgedRestartCertificateStallsAGatewayWithoutAnAlarm(t *testing.T) {
+func TestForgedRestartCertificateRaisesTheAlarm(t *testing.T) {
 	t.Parallel()
 	genuine, _ := newForgedBranch(func(*apitest.Network) {})
 	forged, isReleased, inspections := newBranch(genuine), make(chan struct{}), make(chan struct{}, 100)
@@ -156,9 +212,6 @@ func TestKnownForgedRestartCertificateStallsAGatewayWithoutAnAlarm(t *testing.T)
 	for range 3 {
 		<-inspections
 	}
-	var violation error
-	if _, body := gateway.get("/v1/rounds/latest"); !strings.Contains(body, `"fork"`) && !strings.Contains(body, `"round":200`) {
-		violation = errors.New("the gateway has neither the honest round nor an alarm")
-	}
-	knownbug.ExpectFailure(t, "CL313", violation)
+	_, body := gateway.get("/v1/rounds/latest")
+	require.Contains(t, body, `"fork"`)
 }

@@ -129,6 +129,10 @@ func (s *Syncer) compareAfterRestart(ctx context.Context, source HTTPSource, sto
 		if err := s.store.RecordFork(round); errors.Is(err, store.ErrFork) {
 			return err
 		}
+		// The base's own certificate replaces that of a restart, which retired keys may have signed.
+		if tip := s.getStoredTip(); round.IsCertified() && tip.Certificate.Kind == chain.Restart && round.Header.Hash() == tip.Hash() {
+			s.FetchBaseCertificates(ctx, source)
+		}
 	}
 	return s.compareHandovers(ctx, source)
 }
@@ -148,6 +152,10 @@ func (s *Syncer) importForks(ctx context.Context, source HTTPSource) (alarm erro
 // recordForkPair compares two unverified headers with the stored chain, and with each other, because the store may lack the
 // rounds at their heights. It returns the store's *ForkError, or nil.
 func (s *Syncer) recordForkPair(first, second chain.CertifiedHeader) error {
+	if s.store.LatestHeight() == 0 && s.root.Checkpoint.Header.Height > 0 {
+		// Such a store knows only the genesis committee, which may have expired.
+		return nil
+	}
 	rounds := []*chain.Round{
 		{Header: first.Header, Certificate: first.Certificate}, {Header: second.Header, Certificate: second.Certificate},
 	}

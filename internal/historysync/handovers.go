@@ -2,6 +2,7 @@ package historysync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -25,10 +26,18 @@ func (s *Syncer) compareHandovers(ctx context.Context, source Source) (alarm err
 	return nil
 }
 
-// crossCheck must precede the write of verified headers from origin. If they end a stale chain with a fresh round, retired keys may
+// crossCheck must precede the write of verified headers from origin. If they extend a stale chain, retired keys may
 // have signed them, so it asks the other sources for their handovers. The error matches trust.ErrRetired if one contradicts them.
 func (s *Syncer) crossCheck(ctx context.Context, origin Source, headers []chain.CertifiedHeader) error {
-	if !s.root.isStale(s.store.LatestHeader()) || s.root.isStale(&headers[len(headers)-1].Header) {
+	if !s.root.isStale(s.store.LatestHeader()) {
+		return nil
+	}
+	if s.root.isStale(&headers[len(headers)-1].Header) {
+		for index := range headers {
+			if err := s.checkRetiredTerm(ctx, origin, &headers[index]); err != nil {
+				return err
+			}
+		}
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, crossCheckTimeout)
@@ -43,7 +52,12 @@ func (s *Syncer) crossCheck(ctx context.Context, origin Source, headers []chain.
 			if rival == nil {
 				return nil
 			}
-			return fmt.Errorf("round %d: %w in round %d, as %s shows", own.Round, trust.ErrRetired, rival.Round, source.Name())
+			err := fmt.Errorf("round %d: %w in round %d, as %s shows", own.Round, trust.ErrRetired, rival.Round, source.Name())
+			if own.IsHandover() {
+				// Either handover may be the forged one.
+				return errors.Join(s.recordForkPair(*own, *rival), err)
+			}
+			return err
 		})
 	}
 	return requests.Wait()
@@ -63,7 +77,7 @@ func (s *Syncer) findRivalHandover(
 		for index := range page {
 			own, rival = findLastHeader(headers, hash), &page[index]
 			switch {
-			case own == nil || rival.CommitteeHash != hash || !rival.IsHandover() || !own.IsHandover() && own.Round < rival.Round:
+			case own == nil || rival.CommitteeHash != hash || !rival.IsHandover() || mayPrecedeHandover(own, rival):
 				return nil, nil
 			case own.Hash() == rival.Hash():
 				hash = own.NextCommitteeHash
@@ -79,6 +93,13 @@ func (s *Syncer) findRivalHandover(
 			return nil, nil
 		}
 	}
+}
+
+// mayPrecedeHandover reports whether one chain may hold header, and later the handover of its committee.
+// If header is the base of a restart, that handover must follow the restart.
+func mayPrecedeHandover(header, handover *chain.CertifiedHeader) bool {
+	return !header.IsHandover() && header.Round < handover.Round &&
+		header.Certificate.Incarnation <= max(handover.Incarnation, handover.Certificate.Incarnation)
 }
 
 // findLastHeader returns the last of headers that the given committee has signed, or nil.

@@ -78,6 +78,9 @@ func (s *Syncer) followRestart(ctx context.Context, source HTTPSource) (isTrunca
 	if err := s.checkTruncation(search.getHeight(), first); err != nil {
 		return false, err
 	}
+	if err := s.crossCheck(ctx, source, []chain.CertifiedHeader{chain.NewCertifiedHeader(first)}); err != nil {
+		return false, err
+	}
 
 	s.tipMutex.Lock()
 	defer s.tipMutex.Unlock()

@@ -43,6 +43,8 @@ type Syncer struct {
 	tipMutex  sync.Mutex
 	workFound wakeup.Signal
 
+	shownHandovers handoverCache
+
 	roundRanking, leafRanking, handoverRanking, committeeRanking Ranking[Source]
 }
 

@@ -108,7 +108,8 @@ func (s *Store) findRival(sameRound, other *chain.Round) *chain.Round {
 // RecordForkPair is RecordFork for two unverified rounds that contradict each other. They may precede the store's
 // checkpoint, if the committee of each has been active on the stored chain and has not expired.
 func (s *Store) RecordForkPair(first, second *chain.Round) error {
-	if chain.CheckSameChain(&first.Header, &second.Header) == nil || s.isForkResolved(&first.Header) {
+	areRivals := chain.CheckSameChain(&first.Header, &second.Header) != nil || dropsHandover(first, second) || dropsHandover(second, first)
+	if !areRivals || s.isForkResolved(&first.Header) {
 		return nil
 	}
 	for _, round := range []*chain.Round{first, second} {
@@ -125,9 +126,6 @@ func (s *Store) RecordForkPair(first, second *chain.Round) error {
 
 // findUnexpiredCommittee follows previous_hash from the active committee to the one with hash.
 func (s *Store) findUnexpiredCommittee(hash chain.Hash) (*chain.Committee, error) {
-	if s.Latest() == nil {
-		return nil, ErrNotPublished
-	}
 	oldestHash := s.FindOldestUnexpiredCommittee()
 	committee, err := s.Committee(s.LatestHeader().NextCommitteeHash)
 	for err == nil && committee.Hash() != hash {

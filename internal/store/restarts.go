@@ -210,8 +210,16 @@ func isDroppedBy(round, later *chain.Round) bool {
 }
 
 // isSeparatedByRestart reports whether two rounds that contradict each other prove no fork.
-// No restart explains two handovers of one committee.
+// No restart explains two handovers of one committee, or drops its own committee's handover.
 func isSeparatedByRestart(a, b *chain.Round) bool {
 	areRivalHandovers := a.Header.IsHandover() && b.Header.IsHandover() && a.Header.CommitteeHash == b.Header.CommitteeHash
-	return !areRivalHandovers && (!a.IsCertified() || !b.IsCertified() || isDroppedBy(a, b) || isDroppedBy(b, a))
+	return !areRivalHandovers && !dropsHandover(a, b) && !dropsHandover(b, a) &&
+		(!a.IsCertified() || !b.IsCertified() || isDroppedBy(a, b) || isDroppedBy(b, a))
+}
+
+// dropsHandover reports whether a committee has restarted from base after it has handed over in another round.
+func dropsHandover(base, handover *chain.Round) bool {
+	return !base.IsCertified() && handover.Header.IsHandover() && base.Header.CommitteeHash == handover.Header.CommitteeHash &&
+		base.Certificate.Incarnation > max(handover.Header.Incarnation, handover.Certificate.Incarnation) &&
+		base.Header.Hash() != handover.Header.Hash()
 }
