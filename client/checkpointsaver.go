@@ -116,7 +116,7 @@ func (s *checkpointSaver) compareOtherWriter(ctx context.Context) (*TruncatedErr
 	ctx, cancel = context.WithTimeout(ctx, c.options.RequestTimeout)
 	defer cancel()
 	return failover.Hedge(ctx, endpoints, 0, func(ctx context.Context, e *apiclient.Client) (*TruncatedError, error) {
-		return trust.FindTruncation(ctx, c.newSource(e), &earlier.Header, later.GetCertifiedHeader())
+		return c.trust.FindTruncation(ctx, c.newSource(e), &earlier.Header, later.GetCertifiedHeader())
 	})
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // newRestartedNetwork has rounds 1 to 5 of newNetwork, and rounds 10 to 13 after restart 10.
@@ -318,14 +317,61 @@ func TestSharedCheckpointFileKeepsATruncation(t *testing.T) {
 	})
 }
 
-// The client has verified one round 5, and the restart's base is an uncertified rival of it.
-func TestKnownRivalBaseRaisesTheForkAlarm(t *testing.T) {
+// newRivalOfBase returns a chain that ends with another round 5 than the base of newRestartedNetwork.
+func newRivalOfBase() *apitest.Network {
+	rival := newNetwork(4)
+	rival.AddRound(newConstantPrices(chain.MinPrice))
+	return rival
+}
+
+func TestUncertifiedRivalBaseIsATruncation(t *testing.T) {
 	t.Parallel()
-	network, before := newRestartedNetwork(false), newNetwork(4)
-	before.AddRound(newConstantPrices(chain.MinPrice))
-	_, err := newMemoryClient(t, network, newOptionsWithCheckpoint(t, before), newMemoryHost(network)).GetLatestRound(t.Context())
-	if err != nil {
-		require.ErrorIs(t, err, client.ErrFork)
+	network, expected := newRestartedNetwork(false), &client.TruncatedError{BaseRound: 4, Restart: 10, LostRound: 5}
+	openClient := func(t *testing.T, host memoryHost) *client.Client {
+		options := newOptionsWithCheckpoint(t, newRivalOfBase())
+		options.OnTruncation = func(*client.TruncatedError) {}
+		return newMemoryClient(t, network, options, host)
 	}
-	knownbug.ExpectFailure(t, "CL310", err)
+	t.Run("latest round", func(t *testing.T) {
+		oracle := openClient(t, newMemoryHost(network))
+		requireLatestRound(t, oracle, 13)
+		require.Equal(t, expected, oracle.GetTruncation())
+		require.NoError(t, oracle.AcknowledgeTruncation(10))
+		_, err := oracle.GetPriceAt(newContext(t), "BTC-USD", 5)
+		require.ErrorIs(t, err, client.ErrUnknown)
+	})
+	runEach(t, pastReads, func(t *testing.T, read pastRead) {
+		oracle := openClient(t, newMemoryHost(network))
+		_, err := read(newContext(t), oracle, network.Rounds[5])
+		require.Error(t, err)
+		requireLatestRound(t, oracle, 13)
+		require.Equal(t, expected, oracle.GetTruncation())
+	})
+	t.Run("certified rival", func(t *testing.T) {
+		_, err := openClient(t, newMemoryHost(newRestartedNetwork(true))).GetLatestRound(newContext(t))
+		require.ErrorIs(t, err, client.ErrFork)
+	})
+	t.Run("invalid certificate", func(t *testing.T) {
+		lying := newRestartedNetwork(false)
+		lying.Rounds[5].Certificate = lying.Rounds[4].Certificate
+		_, err := openClient(t, newMemoryHost(lying)).GetLatestRound(newContext(t))
+		require.ErrorIs(t, err, client.ErrUnverifiable)
+		require.NotErrorIs(t, err, client.ErrFork)
+	})
+}
+
+func TestSubscriptionResumesAfterAnUncertifiedRivalBase(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		before, network := newRivalOfBase(), newRestartedNetwork(false)
+		host := newMemoryHost(network).overrideUntil(time.Now().Add(time.Second), newMemoryHost(before))
+		oracle := newMemoryClient(t, network, client.Options{OnTruncation: func(*client.TruncatedError) {}}, host)
+		subscription := oracle.Subscribe(t.Context(), 1)
+		defer subscription.Close()
+		requireRoundsFrom(t, before, subscription, 1)
+		_, err := subscription.Next(newContext(t))
+		require.Equal(t, &client.TruncatedError{BaseRound: 4, Restart: 10, LostRound: 5}, err)
+		require.NoError(t, oracle.AcknowledgeTruncation(10))
+		requireRoundsFrom(t, network, subscription, 10)
+	})
 }

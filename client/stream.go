@@ -182,10 +182,16 @@ func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Sn
 		return snapshots, nil
 	}
 
-	if truncation := trust.NewTruncation(s.parent, first); truncation != nil {
-		c.trust.RecordTruncation(truncation)
-		c.reportTruncation()
-		return snapshots, nil
+	if first.PreviousRound <= s.parent.Round {
+		truncation, err := s.verifier.FindTruncation(ctx, s.getSource(), s.parent, new(chain.NewCertifiedHeader(rounds[0])))
+		if err != nil {
+			return nil, err
+		}
+		if truncation != nil {
+			c.trust.RecordTruncation(truncation)
+			c.reportTruncation()
+			return snapshots, nil
+		}
 	}
 	// The parent of SubscribeAfter may be on another branch than the checkpoint.
 	mayHideTruncation := first.Supersedes(s.parent) && first.PreviousRound > s.parent.Round

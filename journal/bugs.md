@@ -167,7 +167,10 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CL302](go-sdk-layers.md) | Clients and gateways ignore `Retry-After` | fixed | `TestRetryAfterSuspendsRequests` (`client`) |
 | [CL303](go-sdk-layers.md) | `oracle watch A B` does not start once B is delisted | fixed | `TestWatchCommand` (`internal/cli`) |
 | [CL304](api-of-format-2.md) | Slow reads fail as stale, and `/v1/pairs` is 503 during a committee change | fixed | `TestSlowFirstReadReturnsACurrentRound` (`client`), `TestPairListWaitsForThePendingCommittee` (`internal/api`) |
+| [CL310](review-history-proofs.md) | An uncertified rival base raises the fork alarm instead of a truncation | fixed, unless that base is a handover | `TestUncertifiedRivalBaseIsATruncation`, `TestSubscriptionResumesAfterAnUncertifiedRivalBase` (`client`) |
 | [CL311](review-history-proofs.md) | `Price.TotalWeight` is 0 in past and last prices | fixed | `TestPastPriceHasTheTotalWeightOfItsCommittee` (`client`) |
+| [CL312](review-history-proofs.md) | A gateway stores past rounds that retired keys have forged | fixed, for handovers of format 2 | `TestRetiredKeysCannotForgeAPastRoundOfACatchUp`, `TestForgedHandoverRaisesTheAlarmInsteadOfStallingACatchUp` (`internal/gateway`) |
+| [CL313](review-history-proofs.md) | A forged uncertified base stalls a gateway without an alarm | fixed | `TestForgedRestartCertificateRaisesTheAlarm` (`internal/gateway`) |
 | [CO1](bug-CO1-crash-after-handover-loses-addresses.md) | a crash just after a handover halts the chain, because the new members have lost each other's addresses | fixed | `TestAddressIsSavedBeforeItIsDialed`, `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO2](bug-CO2-joining-node-stays-isolated.md) | a joining node catches up from retired genesis members, and then stays isolated | fixed | `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO3, HI5](bug-CO3-wiped-member-is-rate-limited.md) | a wiped member catches up at 32 KiB/s per peer | fixed | `TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour` (`internal/protocol/blocksync`) |

@@ -11,10 +11,10 @@ The setting is one honest, current endpoint beside a lying endpoint, cache or lo
 | A proof replaces no certificate of a restart's base, also of a handover (`follows_base`) | Held. Every term comes from a verified certificate, and the restart's kind can only add a check |
 | Keys that the checkpoint shows as retired prove nothing | Held |
 | An SDK returns no two branches | Held |
-| Retired keys forge nothing beside an honest endpoint | Broken by 1 to 6; the past rounds of CL312 remain |
-| No other endpoint stalls the latest price | Broken by 7 and 8; CL313 remains |
+| Retired keys forge nothing beside an honest endpoint | Broken by 1 to 6 and CL312 |
+| No other endpoint stalls the latest price | Broken by 7, 8 and CL313 |
 | A subscription delivers each round | Broken by 9 |
-| A truncation is reported exactly if a verified round was dropped | Broken by 10 and 11; CL310 remains |
+| A truncation is reported exactly if a verified round was dropped | Broken by 10, 11 and CL310 |
 | Programs of 9cdf2d5 need no change | Broken by CL311 |
 
 ## Fixed
@@ -57,19 +57,33 @@ Keys that leak sooner can forge reads until a recheck succeeds, one second later
 The fixes added about 65 lines to the Go SDK, which has 6,576 against the 6,577 of 9cdf2d5. Shorter code made up under half of that, and the rest are the imports of four merged files, so it is no simpler than before.
 TypeScript has 4,883 lines against 4,888, after four getters became fields.
 
-## Open
+## Fixed after the review
 
-| ID | Fault | Expected failure |
+| ID | Fault | Fix |
 |---|---|---|
-| CL310 | If a restart's base is an uncertified rival of the client's own round, the Go SDK raises the fork alarm instead of reporting a truncation. TypeScript has the same rule, by reading. It needs an accepted loss of data | `TestKnownRivalBaseRaisesTheForkAlarm` |
-| CL311 | `Price.TotalWeight` is 0 in many past and last prices, so an old program's threshold on `CountedWeight` passes silently. Latest prices are not affected. Each term of the checkpoint could keep the weight, since its committee is loaded for its handover | `TestKnownZeroTotalWeightPassesAThreshold` |
-| CL312 | A gateway that catches up under retired keys stores their stale rounds, and serves them by number even after its alarm. An SDK refuses them. The catch-up could jump to a cross-checked round first | `TestKnownRetiredKeysForgeAPastRoundOfACatchUp` (`internal/gateway`) |
-| CL313 | Retired keys make a forged round the uncertified base of a distant restart. A gateway that stores it refuses the honest rounds, and raises no alarm. With a real round as the base, the gateway fetched its certificate and recovered, against the guess | `TestKnownForgedRestartCertificateStallsAGatewayWithoutAnAlarm` (`internal/gateway`) |
+| CL310 | If a restart's base was an uncertified rival of the client's own round, both SDKs raised the fork alarm | The restart's certificate on that rival proves a truncation to the rival's parent. The rival's certificate is now verified, since an endpoint could otherwise choose the alarm by changing its kind |
+| CL311 | `Price.TotalWeight` was 0 in many past and last prices, so an old program's threshold passed silently | [Each ended term keeps the weight](go-sdk-layers.md#the-total-weight-of-a-past-price) |
+| CL312 | A gateway that caught up under retired keys stored their stale rounds, and served them even after its alarm | If any upstream shows the committee's handover, each batch needs a proof under it. If that fails and the batch's upstream shows another handover, the gateway raises the alarm |
+| CL313 | Retired keys made a forged round the uncertified base of a distant restart, and the gateway refused the honest rounds without an alarm | A restart above the incarnation of its own committee's handover is a fork. A real base still gets its own certificate first |
+| | Go's `GetLastPrice` failed for a relisted pair without a price | It searches the earlier listings again |
+
+### Options for CL312
+
+| Option | Verdict |
+|---|---|
+| Compare handovers before stale rounds too | Insufficient: a forged round before the handover contradicts no handover |
+| Always jump to a cross-checked round first | Not built. A short gap, a halted network and the first round of an empty store have no such jump |
+| Refuse without an alarm | A forged handover would stall the honest upstream, whose rounds have no proof under it. So an empty store can now record a fork |
+| **A proof under the shown handover** | Chosen. It adds one request per batch of a retired committee, and none with a single upstream. The handovers are cached for 10 s, so a hung upstream adds 1 s per 10 s of catch-up, by calculation |
+
+## Open
 
 By reading, without a test:
 
 - A fork whose other branch restarts across the checkpoint's round is reported as a truncation, with that branch's base. The client holds no earlier header that would show the difference.
-- For a relisted pair without a price, Go's `GetLastPrice` fails with `ErrNoPrice`. TypeScript returns the earlier listing's price, and each SDK tests its own behavior. The error is explicit, but the SDKs should agree.
+- An uncertified rival base that is also a handover still raises the fork alarm in Go, and is refused or raises it in TypeScript. The next committee keeps the old incarnation, by which the SDKs invalidate their caches.
+- If the client has verified rounds after the one that a rival base replaces, `BaseRound` is that base's round, although the client's version of it is dropped too. The checkpoint holds no earlier header that would show it.
+- A handover of format 1 has no history root, so retired keys can still forge the earlier rounds of its term for a gateway that catches up.
 
 ## Assumptions
 

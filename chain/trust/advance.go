@@ -114,7 +114,7 @@ func (v *Verifier) CompareAdvance(ctx context.Context, source Source, advance *A
 		return err
 	}
 	first, err := source.GetFirstHeader(ctx, header.Round)
-	if err != nil || NewTruncation(header, &first.Header) == nil || v.VerifyCertificate(ctx, source, first) != nil {
+	if err != nil || NewTruncation(header, first) == nil || v.VerifyCertificate(ctx, source, first) != nil {
 		return nil //nolint:nilerr // An unproven claim refuses nothing.
 	}
 	return fmt.Errorf("round %d: %w, or restarted without it in round %d", header.Round, ErrRetired, first.Incarnation)

@@ -87,7 +87,7 @@ func (v *Verifier) proveDescendant(
 
 	relation, err := v.findRootAncestry(ctx, source, root, headers, window)
 	if err == nil && !relation.isAncestor {
-		advance.To.Truncation, err = FindTruncation(ctx, source, &root.Header, last)
+		advance.To.Truncation, err = v.FindTruncation(ctx, source, &root.Header, last)
 		if err == nil && advance.To.Truncation == nil {
 			err = v.RaiseFork(ctx, source, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *last, Proof: relation.proof})
 		}

@@ -28,6 +28,9 @@ func (v *Verifier) reportConflict(ctx context.Context, source Source, root *Chec
 	switch {
 	case root.Header.Supersedes(&header.Header):
 		err = NewUnverifiableError("round %d is not in the chain after restart %d", header.Round, root.Header.Incarnation)
+	case NewTruncation(&root.Header, header) != nil && header.Certificate.Kind == chain.Restart:
+		err = NewUnverifiableError("round %d contradicts the verified round %d, and has only the certificate of a restart",
+			header.Round, root.Header.Round)
 	case !root.HasCommittee(header.CommitteeHash):
 		var handovers []*chain.CertifiedHeader
 		handovers, _, err = v.followHandovers(ctx, source, root, header)
@@ -83,7 +86,9 @@ func (v *Verifier) FindFork(ctx context.Context, source Source, headers ...*chai
 }
 
 // FindTruncation takes the certified header later. It returns the restart that has dropped trusted from its chain, or nil.
-func FindTruncation(ctx context.Context, source Source, trusted *chain.Header, later *chain.CertifiedHeader) (*TruncatedError, error) {
+func (v *Verifier) FindTruncation(
+	ctx context.Context, source Source, trusted *chain.Header, later *chain.CertifiedHeader,
+) (*TruncatedError, error) {
 	first := later
 	if later.Supersedes(trusted) && later.PreviousRound >= trusted.Round {
 		var err error
@@ -96,17 +101,28 @@ func FindTruncation(ctx context.Context, source Source, trusted *chain.Header, l
 		if err := checkAncestor(ctx, source, &later.Header, &first.Header); err != nil {
 			return nil, err
 		}
+		// The kind of a rival's certificate decides between a truncation and a fork.
+		if first.Hash() != trusted.Hash() && !first.IsUnknown(trusted.Round) {
+			if err := v.VerifyCertificate(ctx, source, first); err != nil {
+				return nil, err
+			}
+		}
 	}
-	return NewTruncation(trusted, &first.Header), nil
+	return NewTruncation(trusted, first), nil
 }
 
-// NewTruncation returns the restart that has dropped lost, if the verified header first follows it, and else nil.
-// A restart that is only later than lost explains nothing, because it may continue one branch of a fork.
-func NewTruncation(lost, first *chain.Header) *TruncatedError {
-	if !first.IsUnknown(lost.Round) || first.CommitteeHash != lost.NextCommitteeHash {
+// NewTruncation returns the restart that has dropped lost, if the verified header first follows that restart, or replaces lost
+// as its uncertified base, and else nil. A restart that is only later than lost explains nothing, because it may continue one
+// branch of a fork.
+func NewTruncation(lost *chain.Header, first *chain.CertifiedHeader) *TruncatedError {
+	restart := first.Incarnation
+	if first.Certificate.Kind == chain.Restart && !first.IsUnknown(lost.Round) && first.Hash() != lost.Hash() {
+		restart = first.Certificate.Incarnation
+	}
+	if first.PreviousRound >= lost.Round || restart <= lost.Round || first.CommitteeHash != lost.NextCommitteeHash {
 		return nil
 	}
-	return &TruncatedError{BaseRound: first.PreviousRound, Restart: first.Incarnation, LostRound: lost.Round}
+	return &TruncatedError{BaseRound: first.PreviousRound, Restart: restart, LostRound: lost.Round}
 }
 
 // MergeTruncations returns a truncation that covers both. Either may be nil.

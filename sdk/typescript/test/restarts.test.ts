@@ -118,6 +118,25 @@ test("a restart hides no fork", async (context) => {
   }
 });
 
+test("an uncertified base that replaces the verified round is a truncation", { timeout }, async (context) => {
+  for (const baseRound of [5, 6]) {
+    const rival = signRound(base, baseRound, firstCommittee, { price: "666" });
+    const laterRounds = extendChain(rival, firstCommittee, [[9, restart], ...listRounds(10, 14)]);
+    const resume = async (servedBase: typeof rival) => {
+      const url = await startMockNode(context, [round1, base, servedBase, ...laterRounds]);
+      return resumeClient(context, lostChain, [url], { ...setClock(14), ...withoutRetries });
+    };
+    const client = await resume(signRestart(rival, 8, firstCommittee));
+    assert.equal((await client.getLatestRound()).round, 14);
+    await assert.rejects(client.getRound(baseRound), { ...truncation, lostRound: 5 });
+    client.acknowledgeTruncation(8);
+    await assert.rejects(client.getRound(5), { code: "unknown" });
+
+    await assert.rejects((await resume(signRestart(rival, 8, firstCommittee))).subscribe({ from: 6 }).next(), truncation);
+    await assert.rejects((await resume({ ...rival, certificate: base.certificate })).getLatestRound(), { code: "unverifiable" });
+  }
+});
+
 test("a truncation is recognized across a later handover", async (context) => {
   const handover = signRound(base, 9, firstCommittee, { ...restart, next: secondCommittee });
   const url = await startMockNode(context, [handover, ...extendChain(handover, secondCommittee, listRounds(10, 14))]);

@@ -81,9 +81,10 @@ export class RetirementCheck {
     await raceSignal(Promise.all(checks), source.signal);
   }
 
-  async #isOrphan({ round, next_committee_hash }: TrustedHeader, source: Source, pairs: string[]): Promise<boolean> {
+  async #isOrphan({ round, hash, next_committee_hash }: TrustedHeader, source: Source, pairs: string[]): Promise<boolean> {
     const first = await fetchFirstHeader(source, { from: round, pairs, proof: "true" });
-    if (first.incarnation <= round || first.committee_hash !== next_committee_hash) return false;
+    const restart = first.hash === hash ? 0 : (first.certificate.incarnation ?? first.incarnation);
+    if (restart <= round || first.committee_hash !== next_committee_hash) return false;
     return this.certificates.verifyLink(first, source).then(() => true);
   }
 

@@ -309,6 +309,11 @@ export class Verifier {
       const successor = await this.#readFirstHeader(trusted.round, next, source);
       if (successor.incarnation > trusted.round)
         return new TruncatedError(successor.previous_round, successor.incarnation, trusted.round);
+      // The kind of a rival's certificate decides between a truncation and a fork.
+      const { certificate } = successor;
+      if (certificate !== undefined) await this.certificates.verifyLink({ ...successor, certificate }, source);
+      if (certificate?.incarnation && successor.committee_hash === trusted.next_committee_hash && !isHandover(successor))
+        return new TruncatedError(successor.previous_round, certificate.incarnation, trusted.round);
     }
     return this.trust.raiseFork(trusted, next.header, reason);
   }
