@@ -137,16 +137,25 @@ func TestForkBeforeARestartRaisesTheAlarmAtAGateway(t *testing.T) {
 func TestGatewayThatIsFarBehindServesTheNewestRoundBeforeItsBackfill(t *testing.T) {
 	t.Parallel()
 	network, isReleased := newNetwork(3), make(chan struct{})
-	upstream := network.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("from=4&", isReleased)})
+	// The backfill is paged, so every range that can include round 20 is held back.
+	upstream := network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+		for from := 4; from <= 20; from++ {
+			next = delayRequests(fmt.Sprintf("from=%d&", from), isReleased)(next)
+		}
+		return next
+	}})
 	gateway := newGateway(t, network, upstream.URL).start()
 	gateway.waitForTip()
 	gateway.stop()
-	network.HandOver(1, chaintest.NewPairs(3))
+	handover := network.HandOver(1, chaintest.NewPairs(3))
 	network.AddRound(chaintest.Options{Round: 20})
 	network.AddRounds(verification.MinJumpRounds)
 	upstream.Sync(t)
 
 	gateway.start().waitForTip()
+	// A client that starts at genesis needs the handover's proof, whose leaves are backfilled before any round.
+	proofPath := fmt.Sprintf("/v1/history/%d/%d", network.Tip.Header.HistorySize(), handover.Header.HistorySize())
+	gateway.waitForResponse(proofPath, http.StatusOK, "")
 	_, err := gateway.newClient("").GetPrice(t.Context(), "BTC-USD")
 	require.NoError(t, err)
 	for _, path := range []string{"/v1/rounds/19", "/v1/rounds/20"} {
