@@ -9,11 +9,15 @@ func (t *Tip) SignCommit(signer Signer, round uint64, reveal *Reveal) *Commit {
 	return commit
 }
 
-// VerifyCommit checks that commit can be part of the next seal.
+// VerifyCommit checks that commit can be part of the next seal. In format 2 that does not depend on the parent's
+// round, which may be undecided when the seal is built.
 func (t *Tip) VerifyCommit(verifier Verifier, commit *Commit) error {
-	if commit.Round < t.MinRound() || commit.Round > MaxRound {
-		return fmt.Errorf("commit of member %d has round %d, expected %d to %d", commit.Member, commit.Round, t.MinRound(),
-			uint64(MaxRound))
+	minRound := uint64(1)
+	if t.isFormat1 {
+		minRound = t.MinRound()
+	}
+	if commit.Round < minRound || commit.Round > MaxRound {
+		return fmt.Errorf("commit of member %d has round %d, expected %d to %d", commit.Member, commit.Round, minRound, uint64(MaxRound))
 	}
 	return commit.Verify(verifier, t.Scope(), t.Committee, t.SealHeight())
 }

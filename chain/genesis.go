@@ -20,6 +20,11 @@ const (
 	MaxRound = 1 << 36
 	// activationDelayRounds is the least distance from an approval to the epoch's last round.
 	activationDelayRounds = 2
+
+	// MinDeadline is the least time that a round has from its sample time to its publication.
+	MinDeadline = 5 * time.Second
+	// maxWindowSize rounds cover MinDeadline at a period of 500 ms.
+	maxWindowSize = 10
 )
 
 // Genesis is the root of trust of one network. Its hash is the network ID.
@@ -93,6 +98,14 @@ func (g *Genesis) Header() *Header {
 
 // Period returns the interval between rounds.
 func (g *Genesis) Period() time.Duration { return time.Duration(g.PeriodMs) * time.Millisecond }
+
+// Deadline returns the time that a round has from its sample time to its publication.
+func (g *Genesis) Deadline() time.Duration { return max(g.Period(), MinDeadline) }
+
+// WindowSize returns how many rounds can be in progress at once. It is 1 from a period of MinDeadline on.
+func (g *Genesis) WindowSize() int {
+	return int(min((g.Deadline()+g.Period()-1)/g.Period(), maxWindowSize))
+}
 
 // SampleTimeMs returns the scheduled end of round, in Unix milliseconds.
 func (g *Genesis) SampleTimeMs(round uint64) int64 { return g.GenesisTimeMs + int64(round)*g.PeriodMs }

@@ -71,6 +71,16 @@ func (t *Tip) Extend(round *Round, next *Committee) Tip {
 	return extended
 }
 
+// LookAhead returns a placeholder for the tip after roundCount further rounds without a gap, a handover or a restart.
+// Unless roundCount is 0, it can build seals and no headers.
+func (t *Tip) LookAhead(roundCount uint64) Tip {
+	if roundCount == 0 {
+		return *t
+	}
+	header := &Header{NetworkID: t.Header.NetworkID, Height: t.Header.Height + 2*roundCount, Round: t.MinRound() + roundCount - 1}
+	return Tip{Genesis: t.Genesis, Header: header, Committee: t.Committee, Incarnation: t.Scope().Incarnation}
+}
+
 // HasHistory reports whether BuildRound can be called.
 func (t *Tip) HasHistory() bool { return t.History != nil }
 

@@ -114,6 +114,7 @@ func TestVerifyCommitRejectsInvalidCommits(t *testing.T) {
 	builder.Extend(chaintest.Options{})
 	valid := signCommits(tip, reveals, 2)[0]
 	require.NoError(t, tip.VerifyCommit(verifier, &valid))
+	require.NoError(t, tip.VerifyCommit(verifier, &signCommits(tip, reveals, 1)[0]), "validity does not depend on the parent's round")
 	for _, testCase := range []struct {
 		commit        chain.Commit
 		expectedError string
@@ -121,7 +122,7 @@ func TestVerifyCommitRejectsInvalidCommits(t *testing.T) {
 		{earlierHeight, "invalid signature"},
 		{*tip.SignCommit(chaintest.NewKey(99), 2, reveals[0]), "invalid signature"},
 		{chain.Commit{Round: 3, Digest: valid.Digest, Signature: valid.Signature}, "invalid signature"},
-		{signCommits(tip, reveals, 1)[0], "has round 1"},
+		{signCommits(tip, reveals, 0)[0], "has round 0"},
 		{signCommits(tip, reveals, chain.MaxRound+1)[0], "has round 68719476737"},
 		{chain.Commit{Member: 5, Round: 2}, "member_index 5"},
 		{chain.Commit{Member: -1, Round: 2}, "member_index -1"},

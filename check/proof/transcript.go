@@ -130,7 +130,8 @@ func (s *Seal) verifyCommits(scope Scope, committee *Committee, parent *Header) 
 	previousIndex := -1
 	for _, commit := range s.Commits {
 		index := commit.MemberIndex
-		if index <= previousIndex || index >= len(committee.Members) || commit.Round <= parent.Round || commit.Round < s.Incarnation {
+		isOld := commit.Round < 1 || scope.FormatVersion == 1 && commit.Round <= parent.Round
+		if index <= previousIndex || index >= len(committee.Members) || isOld {
 			return nil, fmt.Errorf("the commit of member %d for round %d is repeated, old or from a non-member", index, commit.Round)
 		}
 		member := committee.Members[index]
@@ -145,6 +146,9 @@ func (s *Seal) verifyCommits(scope Scope, committee *Committee, parent *Header) 
 	}
 	if !committee.IsQuorum(rounds.sumWeight()) || rounds.findMedian() != s.Round {
 		return nil, fmt.Errorf("the seal lacks a quorum, or its round %d is not the median", s.Round)
+	}
+	if s.Round <= parent.Round || s.Round < s.Incarnation {
+		return nil, fmt.Errorf("the seal has the old round %d", s.Round)
 	}
 	return digests, nil
 }

@@ -9,7 +9,9 @@ import (
 
 // samplePrices is the wrapped replica's Config.Sample, so that it commits to the false report itself.
 func (m *machine) samplePrices(pairs []string) chain.Report {
-	behavior := m.drawBehavior(m.current, entryBehaviors)
+	rounds := m.listOpenRounds()
+	r := rounds[max(slices.IndexFunc(rounds, func(r *round) bool { return r.report == nil && r.seal == nil }), 0)]
+	behavior := m.drawBehavior(r, entryBehaviors)
 	prices := make([]chain.Price, len(pairs))
 	switch {
 	case behavior == Skew:
@@ -23,7 +25,7 @@ func (m *machine) samplePrices(pairs []string) chain.Report {
 		}
 	case behavior == Extreme:
 		for pair := range prices {
-			prices[pair] = []chain.Price{chain.MinPrice, chain.MaxPrice}[m.drawShared(m.current.tip.SealHeight(), uint64(pair))%2]
+			prices[pair] = []chain.Price{chain.MinPrice, chain.MaxPrice}[m.drawShared(r.tip.SealHeight(), uint64(pair))%2]
 		}
 	case behavior == CopyPrevious && m.lastPublished != nil && m.lastPublished.Header.CommitteeHash == m.current.tip.Committee.Hash():
 		for pair, result := range m.lastPublished.Results[:min(len(prices), len(m.lastPublished.Results))] {
@@ -114,8 +116,7 @@ func (m *machine) forgeCommit(r *round, roundNumber uint64, sampleTimeErrorMs in
 }
 
 // revealForgery reveals the second report once the seal holds its commit.
-func (m *machine) revealForgery() {
-	r := m.current
+func (m *machine) revealForgery(r *round) {
 	if r.seal != nil && r.forgedCommit != nil && !r.hasRevealed && slices.Contains(r.seal.Commits, *r.forgedCommit) {
 		r.hasRevealed = true
 		m.rewriteEntry(r, m.peers, newEntryMessage(r.seal.Height+1, r.forgedReport.Encode()))

@@ -24,10 +24,12 @@ type machine struct {
 	plan Plan
 	// peers are the connected ones, in connection order.
 	peers []chain.MemberKey
-	// current is the round in progress. previous is nil until one has been published.
+	// current is the round after the tip. previous is nil until one has been published.
 	current, previous *round
-	committees        map[chain.Hash]*chain.Committee
-	lastPublished     *chain.Round
+	// later holds the other rounds of the window.
+	later         []*round
+	committees    map[chain.Hash]*chain.Committee
+	lastPublished *chain.Round
 
 	outbox  []replica.Envelope
 	delayed []delayedEnvelope
@@ -108,7 +110,9 @@ func (m *machine) Advance(now replica.Instant) *replica.Output {
 	for _, envelope := range output.Messages {
 		m.rewriteEnvelope(envelope)
 	}
-	m.revealForgery()
+	for _, r := range m.listOpenRounds() {
+		m.revealForgery(r)
+	}
 	if m.hasBehavior(LieSync) {
 		for _, job := range output.SyncJobs {
 			m.serveForgedRound(job)

@@ -58,21 +58,36 @@ func (m *machine) getCommittee(hash chain.Hash) *chain.Committee {
 	return m.committees[hash]
 }
 
-// startRound starts the round after m.lastPublished.
+// startRound starts the window after m.lastPublished, and keeps what is known of the rounds that stay in it.
 func (m *machine) startRound() {
 	tip := m.buildTip(m.lastPublished)
 	tip.Incarnation = m.Status().Incarnation
-	r := &round{tip: tip, self: tip.Committee.FindMember(m.key), victim: -1}
+	rounds := make([]*round, tip.Genesis.WindowSize())
+	for index := range rounds {
+		parent := tip.LookAhead(uint64(index))
+		r := m.findRound(parent.SealHeight())
+		if r == nil || r.tip.Scope() != tip.Scope() || r == m.current {
+			r = newRound(tip.Committee.FindMember(m.key))
+		}
+		r.tip, rounds[index] = parent, r
+	}
+	m.current, m.later, m.previous = rounds[0], rounds[1:], m.current
+}
+
+func newRound(self int) *round {
+	r := &round{self: self, victim: -1}
 	r.withholding = withholding{shares: map[chain.Vote]map[int]chain.Share{}, nominees: map[uint32]int{}}
 	for index := range r.heights {
 		r.heights[index] = heightState{entries: map[int][]byte{}, blocks: map[chain.Hash]*wire.Block{},
 			votes: map[chain.Vote]*wire.Message{}}
 	}
-	m.current, m.previous = r, m.current
+	return r
 }
 
+func (m *machine) listOpenRounds() []*round { return append([]*round{m.current}, m.later...) }
+
 func (m *machine) findRound(height uint64) *round {
-	for _, r := range []*round{m.current, m.previous} {
+	for _, r := range append(m.listOpenRounds(), m.previous) {
 		if r != nil && (height == r.tip.SealHeight() || height == r.tip.SealHeight()+1) {
 			return r
 		}

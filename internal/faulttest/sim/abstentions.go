@@ -36,13 +36,13 @@ func (s *simulation) expireClockReadings(n *node) {
 	}
 }
 
-// getExpectedPrices returns the sample of n. A node may abstain on every pair instead if its clock is a period past the time
+// getExpectedPrices returns the sample of n. A node may abstain on every pair instead if its clock is a deadline past the time
 // in reveal, and the nodes whose statuses may show that too exceed the budget. Unless its clock has just stepped, the others
 // must also hold at most a third of the weight.
 func (s *simulation) getExpectedPrices(n *node, reveal *chain.Reveal) []chain.Price {
 	// maxReadingError covers the largest unit, by which a node rounds a peer's clock up.
 	const maxReadingError = 1500 * time.Millisecond
-	deadline := time.UnixMilli(reveal.SampledAtMs).Add(s.config.Period)
+	deadline := time.UnixMilli(reveal.SampledAtMs).Add(s.genesis.Deadline())
 	mayBePastDeadline := func(other *node) bool {
 		reading := n.clockReadings[other.id]
 		hasStepped := other.clockSuspectUntil != 0
@@ -52,14 +52,16 @@ func (s *simulation) getExpectedPrices(n *node, reveal *chain.Reveal) []chain.Pr
 		isStepRecent := s.now < other.clockSuspectUntil
 		return other.isByzantine || isStepRecent || other.readClocks(s.now).Wall.Add(maxReadingError).After(deadline)
 	}
-	abstentions := make([]chain.Price, len(n.sample))
+	// One step can commit in several slots.
+	sample := n.samples[max(slices.IndexFunc(n.samples, func(prices []chain.Price) bool { return slices.Equal(prices, reveal.Prices) }), 0)]
+	abstentions := make([]chain.Price, len(reveal.Prices))
 	if n.sampledWall.Before(deadline) || !slices.Equal(reveal.Prices, abstentions) || s.isWithinBudget(mayBePastDeadline) {
-		return n.sample
+		return sample
 	}
 
 	isBeforeDeadline := func(other *node) bool { return n.clockReadings[other.id] != nil && !mayBePastDeadline(other) }
 	if !n.hasSteppedSinceCommit && s.exceedsThirdOfEachCommittee(isBeforeDeadline) {
-		return n.sample
+		return sample
 	}
 	return abstentions
 }

@@ -4,6 +4,7 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 	"time"
 
@@ -23,6 +24,8 @@ type Config struct {
 	// Rounds is the least number of periods to run. The run continues until Liveness is decided.
 	Rounds   uint64
 	Liveness Liveness
+	// Deadline is the time from a sample time until LivenessDeadlines requires the round. It defaults to Period.
+	Deadline time.Duration
 	// TimelyDelay is the largest one-way delay at which every healthy member's report must count. It defaults to 165 ms.
 	TimelyDelay time.Duration
 
@@ -137,3 +140,5 @@ func ListNodes(first, end int) []int {
 
 // GetSampleTime returns the scheduled end of round.
 func (c *Config) GetSampleTime(round uint64) time.Duration { return time.Duration(round) * c.Period }
+
+func (c *Config) getDeadline() time.Duration { return cmp.Or(c.Deadline, c.Period) }

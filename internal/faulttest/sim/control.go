@@ -41,11 +41,15 @@ func (c *Control) Schedule(at time.Duration, run func()) { c.s.schedule(at, run)
 // Result returns the public record so far: the genesis, the committee documents and the published rounds.
 func (c *Control) Result() *Result { return c.s.result }
 
-// FindTip returns the state that height builds on in the newest chain, or nil if its parent is not published.
+// FindTip returns the state that height builds on in the newest chain, or nil if that is beyond the window.
+// If the parent is not published, the result can only build seals.
 func (c *Control) FindTip(height uint64) *chain.Tip {
 	switch index := (height - 1) / 2; {
-	case height == 0 || height > c.s.head.height:
+	case height == 0 || height > c.s.head.height+2*uint64(c.s.genesis.WindowSize()-1):
 		return nil
+	case height > c.s.head.height:
+		tip := c.s.head.tip.LookAhead(index - c.s.head.tip.Header.Height/2)
+		return &tip
 	case index < uint64(len(c.s.result.Rounds)):
 		return c.s.getHeaderState(&c.s.result.Rounds[index].Round.Header).tip
 	default:

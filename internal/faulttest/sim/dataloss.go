@@ -89,13 +89,10 @@ func (s *simulation) admitForgetting(n *node, keptRound uint64, canFenceFail boo
 
 // markForgotten applies the admitted losses to state.
 func (s *simulation) markForgotten(state *heightState) {
-	stamp := state.incarnation
-	if state.tip != nil {
-		stamp = state.tip.MinRound()
-	}
+	stamp := state.stamp
 	state.mayBeDropped = stamp <= s.droppableRound
 	// Faulty members at a decided height change nothing, and different ones may be faulty at different times.
-	if !state.finalHash.IsZero() && stamp+1 < s.head.tip.Header.Round {
+	if !state.finalHash.IsZero() && stamp+uint64(s.genesis.WindowSize()) < s.head.tip.Header.Round {
 		return
 	}
 	for id := range state.isFaulty {
@@ -127,7 +124,7 @@ func (AcceptDataLoss) apply(s *simulation, nodes []*node, _ time.Duration) {
 
 // acceptDataLoss reports whether n needs no acceptance any more. Operators accept nothing while a handover may be unpublished.
 func (s *simulation) acceptDataLoss(n *node) bool {
-	if n.machine == nil || !n.isStillSittingOut() {
+	if n.machine == nil || !s.isStillSittingOut(n) {
 		return true
 	}
 	if !s.admitForgetting(n, s.head.tip.Header.Round, false) {
@@ -163,13 +160,13 @@ func (s *simulation) resumeByOperators() {
 	s.hasCalledOperators = true
 	// Without a handover the committee is known, and the network resumes also if no gateway has the rounds.
 	if len(s.committees) > 1 || s.random.IntN(2) == 0 {
-		Restore{}.apply(s, slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.isStillSittingOut() }), 0)
+		Restore{}.apply(s, slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !s.isStillSittingOut(n) }), 0)
 	}
 	s.undoAfter(2*restartDelay, func() {
 		s.isDataLossAccepted = true
 		for _, n := range s.nodes {
 			s.isDataLossAccepted = s.acceptDataLoss(n) && s.isDataLossAccepted
-			if n.machine != nil && n.isStillSittingOut() {
+			if n.machine != nil && s.isStillSittingOut(n) {
 				s.resumeRound = max(s.resumeRound, n.lostRound+1)
 			}
 		}
@@ -189,11 +186,22 @@ func (s *simulation) noteStart(n *node) {
 func (n *node) isSittingOut(stamp uint64) bool { return stamp <= n.lostRound }
 
 // isStillSittingOut uses the node's own rounds, because faulty members may have published a round among themselves.
-func (n *node) isStillSittingOut() bool { return n.isSittingOut(n.disk.getLatestRound() + 1) }
+func (s *simulation) isStillSittingOut(n *node) bool {
+	return n.lostRound != 0 && n.isSittingOut(s.getNodeStamp(n))
+}
 
 // mayBeFenced reports whether n need not have signed the round of header. A start fences the instance that is
 // open then, which can outlast the start only by skipping rounds.
-func (n *node) mayBeFenced(header *chain.Header) bool {
-	stamp := max(header.PreviousRound+1, header.Incarnation)
+func (s *simulation) mayBeFenced(n *node, header *chain.Header) bool {
+	stamp := s.getHeaderState(header).stamp
 	return n.isSittingOut(stamp) || n.startCount > 1 && stamp < header.Round && stamp <= n.highestHorizon
+}
+
+// getNodeStamp returns the stamp of the slot after the newest round of n, without a restart.
+func (s *simulation) getNodeStamp(n *node) uint64 {
+	latest, err := n.disk.RoundAtHeight(n.disk.LatestHeight())
+	if err != nil {
+		return 1
+	}
+	return s.computeStamp(&latest.Header, latest.Header.Incarnation, 0)
 }

@@ -33,7 +33,10 @@ type generator struct {
 }
 
 // Generate returns the random configuration of seed. A memberCount of 0 draws the size from SizeClasses.
-func Generate(seed uint64, memberCount int) Config {
+func Generate(seed uint64, memberCount int) Config { return GenerateWithPeriod(seed, memberCount, 0) }
+
+// GenerateWithPeriod is Generate with the given period and the deadline of overlapping rounds. A period of 0 is drawn from the seed.
+func GenerateWithPeriod(seed uint64, memberCount int, period time.Duration) Config {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), config: Config{Seed: seed, CallsOperators: true}}
 	if drawnCount := g.drawMemberCount(); memberCount == 0 {
 		memberCount = drawnCount
@@ -41,6 +44,9 @@ func Generate(seed uint64, memberCount int) Config {
 	g.faultRoundCount = 1 + g.IntN(3)
 	g.drawCommittees(memberCount)
 	g.drawTiming()
+	if period != 0 {
+		g.setPeriod(period)
+	}
 	g.drawApprovals()
 	g.drawFaultyMembers()
 	for range g.IntN(8) {
@@ -69,7 +75,7 @@ func Generate(seed uint64, memberCount int) Config {
 
 // drawLongOutage lets one node miss enough rounds for a jump.
 func (g *generator) drawLongOutage() Fault {
-	period := g.config.Period
+	period := g.config.getDeadline()
 	return Fault{At: g.drawFaultTime() + period/2, Duration: 2*period + g.drawDuration(3*period), Nodes: g.drawNodes(1),
 		Effect: drawOne[Effect](g, g.drawCrash(), Pause{}, Partition{})}
 }
@@ -219,6 +225,15 @@ func (g *generator) drawTiming() {
 	c.StopsRetired = g.drawChance(0.5)
 }
 
+// setPeriod spreads the faults over more rounds, and lets the clocks be many periods apart.
+func (g *generator) setPeriod(period time.Duration) {
+	c := &g.config
+	c.Period, c.Deadline, c.Liveness = period, max(period, chain.MinDeadline), LivenessDeadlines
+	c.MaxClockOffset = drawOne(g, 0, 0, 50*time.Millisecond, period*45/100, 2*time.Second, 15*time.Second)
+	c.EpochRounds *= drawOne[uint64](g, 1, 1, 4)
+	g.faultRoundCount *= drawOne(g, 1, 4, 10)
+}
+
 func (g *generator) drawApprovals() {
 	for committee := 1; committee < len(g.config.Committees); committee++ {
 		// A handover takes at least three rounds, and the faults should reach it.
@@ -272,7 +287,8 @@ func (g *generator) drawFaultTime() time.Duration {
 }
 
 func (g *generator) drawFaultDuration() time.Duration {
-	return g.drawDuration(drawOne(g, 10*g.maxDelay, time.Second, 3*time.Second, g.config.Period/2, g.config.Period, 3*g.config.Period))
+	return g.drawDuration(drawOne(g, 10*g.maxDelay, time.Second, 3*time.Second, g.config.Period/2, g.config.getDeadline(),
+		3*g.config.getDeadline()))
 }
 
 func (g *generator) drawTrigger() Trigger {

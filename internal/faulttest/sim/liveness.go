@@ -35,19 +35,18 @@ func (s *simulation) waitForStability() {
 	for _, n := range s.nodes {
 		fastestClock = max(fastestClock, n.readElapsed(s.lastDisturbance)+n.wallOffset)
 	}
-	// The first round that is sampled a whole period after the last fault.
-	firstRound := uint64(fastestClock/s.config.Period) + 2
+	firstRound := s.findRoundAfterDeadline(fastestClock)
 	if len(s.config.Faults) == 0 {
-		firstRound = 1
+		firstRound = s.getFirstCommonRound()
 	}
 	firstRound = max(firstRound, s.resumeRound+1)
 	lastRound := max(s.config.Rounds, firstRound+deadlineRoundCount-1)
 	// Members that have lost votes must not help out, so the network may wait for its operators.
-	mayWait := !s.isDataLossAccepted && slices.ContainsFunc(s.nodes, (*node).isStillSittingOut) &&
-		!s.isWithinBudget(func(n *node) bool { return n.isByzantine || s.isStoppedForever(n.id) || n.isStillSittingOut() })
+	mayWait := !s.isDataLossAccepted && slices.ContainsFunc(s.nodes, s.isStillSittingOut) &&
+		!s.isWithinBudget(func(n *node) bool { return n.isByzantine || s.isStoppedForever(n.id) || s.isStillSittingOut(n) })
 	switch {
 	case s.config.Liveness == LivenessNone:
-		s.schedule(s.config.GetSampleTime(s.config.Rounds+1), func() { s.isOver = true })
+		s.schedule(s.config.GetSampleTime(s.config.Rounds)+s.config.getDeadline(), func() { s.isOver = true })
 	case mayWait && s.config.CallsOperators && !s.hasCalledOperators:
 		s.resumeByOperators()
 		s.waitForStability()
@@ -59,6 +58,19 @@ func (s *simulation) waitForStability() {
 		round := max(s.config.Rounds, firstRound)
 		s.waitForRound(round, s.config.GetSampleTime(round)+progressTimeout)
 	}
+}
+
+// findRoundAfterDeadline returns the first round that is sampled a whole deadline after at.
+func (s *simulation) findRoundAfterDeadline(at time.Duration) uint64 {
+	return uint64((at+s.config.getDeadline())/s.config.Period) + 1
+}
+
+// getFirstCommonRound leaves out the rounds that the fastest clocks have passed at the start, if rounds overlap.
+func (s *simulation) getFirstCommonRound() uint64 {
+	if s.config.Deadline == 0 || s.config.MaxClockOffset < s.config.Period/2 {
+		return 1
+	}
+	return s.findRoundAfterDeadline(s.config.MaxClockOffset)
 }
 
 // findLatestPulseTime bounds the sample time of any round that stepped clocks can have started. A pulse needs the ticks of
@@ -127,11 +139,12 @@ func (s *simulation) waitForRound(round uint64, deadline time.Duration) {
 	}
 }
 
-// findDeadline returns the next sample time. If a clock lags by over half a period, its node gets half a period.
+// findDeadline returns when round is required. A clock that lags by over half a period defers that by the excess.
 func (s *simulation) findDeadline(round uint64, nodes []*node) time.Duration {
-	deadline := s.config.GetSampleTime(round + 1)
+	dueAt := s.config.GetSampleTime(round) + s.config.getDeadline()
+	deadline := dueAt
 	for _, n := range nodes {
-		deadline = max(deadline, n.findTime(s.config.GetSampleTime(round)+s.config.Period/2-n.wallOffset))
+		deadline = max(deadline, n.findTime(dueAt-s.config.Period/2-n.wallOffset))
 	}
 	return deadline
 }
@@ -148,21 +161,21 @@ func (s *simulation) scheduleDeadline(round, lastRound uint64) {
 }
 
 // monitorRound checks round and all later ones while faults last, if they leave a quorum
-// undisturbed from one period before the sample time until the deadline.
+// undisturbed for the length of the deadline, both before and after the sample time.
 func (s *simulation) monitorRound(round uint64) {
-	start := s.config.GetSampleTime(round-1) - s.config.MaxClockOffset
+	start := s.config.GetSampleTime(round) - s.config.getDeadline() - s.config.MaxClockOffset
 	isTimely := func(n *node) bool { return !s.isDisturbed(n, start) }
 	s.schedule(s.findDeadline(round, s.listHealthyNodes(isTimely)), func() {
 		for _, n := range s.nodes {
 			// The round is the newest one, or in progress.
-			if n.isStillSittingOut() || n.lostRound != 0 && n.isSittingOut(s.head.tip.Header.PreviousRound+1) {
+			if s.isStillSittingOut(n) || n.lostRound != 0 && n.isSittingOut(s.head.tip.Header.PreviousRound+1) {
 				n.satOutAt = s.now
 			}
 		}
 		isWithinBudget := s.isWithinBudget(func(n *node) bool {
 			return n.isByzantine || !isTimely(n) || n.satOutAt > max(0, start-s.config.Period)
 		})
-		if !isWithinBudget || s.fastestClock > 0 && round < uint64(s.fastestClock/s.config.Period)+2 {
+		if !isWithinBudget || s.fastestClock > 0 && round < s.findRoundAfterDeadline(s.fastestClock) {
 			s.beyondBudgetRound = round
 		} else {
 			s.checkDeadline(round, s.listHealthyNodes(isTimely))
@@ -188,7 +201,7 @@ func (s *simulation) checkDeadline(round uint64, nodes []*node) {
 	}
 	s.result.CheckedRoundCount++
 	header := &published.Round.Header
-	voters := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.mayBeFenced(header) })
+	voters := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return s.mayBeFenced(n, header) })
 	areLinksTimely := s.areLinksTimely(voters)
 	s.checkPricesArePresent(published.Round, voters, areLinksTimely)
 	if areLinksTimely {

@@ -53,8 +53,8 @@ type node struct {
 	downCount, pauseCount, diskFullCount int
 	// abstentionCounts is indexed by pair.
 	abstentionCounts map[int]int
-	// sample is the result of the latest Config.Sample call.
-	sample    []chain.Price
+	// samples are the results of the Config.Sample calls at sampledAt.
+	samples   [][]chain.Price
 	sampledAt time.Duration
 	// sampledWall is sampledAt on the node's wall clock.
 	sampledWall time.Time
@@ -118,7 +118,10 @@ func (s *simulation) samplePrices(n *node, pairs []string) []chain.Price {
 	if s.config.EditSample != nil {
 		s.config.EditSample(n.id, prices)
 	}
-	n.sample = slices.Clone(prices)
+	if n.sampledAt != s.now {
+		n.samples = nil
+	}
+	n.samples = append(n.samples, slices.Clone(prices))
 	n.sampledAt = s.now
 	n.sampledWall = n.readClocks(s.now).Wall
 	return prices

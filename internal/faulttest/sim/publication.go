@@ -160,7 +160,7 @@ func (s *simulation) checkCertificate(n *node, state *heightState, round *chain.
 func (s *simulation) checkHeader(state *heightState, header *chain.Header) {
 	parent := state.tip.Header
 	switch sealHash := state.seal.finalHash; {
-	case header.PreviousHash != parent.Hash() || header.PreviousRound != parent.Round || header.Round < state.tip.MinRound() ||
+	case state.isEarly || header.PreviousHash != parent.Hash() || header.PreviousRound != parent.Round || header.Round < state.tip.MinRound() ||
 		header.TimestampMs <= parent.TimestampMs:
 		s.failf(InvariantOrder, "round %d with timestamp %d does not follow round %d with timestamp %d",
 			header.Round, header.TimestampMs, parent.Round, parent.TimestampMs)

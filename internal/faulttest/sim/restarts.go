@@ -24,7 +24,7 @@ type decidedRestart struct {
 // getRestartState returns the votes of a restart.
 func (s *simulation) getRestartState(key restartKey) *heightState {
 	if s.restarts[key] == nil {
-		s.restarts[key] = s.newHeightState(key.committeeHash, heightKey{key.incarnation, chain.RestartHeight}, nil)
+		s.restarts[key] = s.newHeightState(key.committeeHash, heightKey{key.incarnation, chain.RestartHeight}, nil, key.incarnation)
 	}
 	return s.restarts[key]
 }

@@ -21,7 +21,8 @@ func runSweep(t *testing.T, sweep Sweep) map[string]int {
 		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
 	}
 	if t.Failed() {
-		t.Fatalf("replay with: go run ./cmd/oracle-sim trace %d --members %d", result.Failures[0].Seed, sweep.MemberCount)
+		t.Fatalf("replay with: go run ./cmd/oracle-sim trace %d --members %d --period %v", result.Failures[0].Seed, sweep.MemberCount,
+			sweep.Period)
 	}
 	return result.Totals
 }

@@ -182,7 +182,7 @@ func (s *simulation) runEvents() {
 	s.schedule(workWindow, func() { s.checkWork(1) })
 	// What Intercept does to the links is unknown, so such a run is checked only after its faults.
 	if s.config.Liveness == LivenessDeadlines && s.config.Intercept == nil {
-		s.monitorRound(1)
+		s.monitorRound(s.getFirstCommonRound())
 	}
 	if s.config.Adversary != nil {
 		s.config.Adversary.Start(&Control{s: s})

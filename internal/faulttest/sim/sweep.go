@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -14,8 +15,9 @@ import (
 // Sweep runs a range of generated seeds in parallel.
 type Sweep struct {
 	FirstSeed, SeedCount uint64
-	// MemberCount is passed to Generate.
+	// MemberCount and Period are passed to GenerateWithPeriod.
 	MemberCount int
+	Period      time.Duration
 	WorkerCount int
 	// MaxFailures stops the sweep early.
 	MaxFailures int
@@ -48,7 +50,7 @@ func (s Sweep) Run(ctx context.Context) (*SweepResult, error) {
 				if index >= s.SeedCount {
 					break
 				}
-				config := Generate(s.FirstSeed+index, s.MemberCount)
+				config := GenerateWithPeriod(s.FirstSeed+index, s.MemberCount, s.Period)
 				result, err := Run(config)
 				if err != nil {
 					return fmt.Errorf("seed %d: %w", config.Seed, err)

@@ -98,7 +98,7 @@ func (s *Scenario) measureRound(m *Measurement, result *sim.Result, published *s
 	for id, weight := range config.Committees[0].Weights {
 		storedAt, isStored := published.StoredAt[id]
 		if !isStored {
-			storedAt = config.GetSampleTime(config.Rounds + 2)
+			storedAt = config.GetSampleTime(config.Rounds+1) + result.Genesis.Deadline()
 		}
 		if faultStart, hasFault := faultStarts[id]; hasFault && faultStart <= min(storedAt, latestExcuse) {
 			continue
@@ -108,7 +108,7 @@ func (s *Scenario) measureRound(m *Measurement, result *sim.Result, published *s
 		if name == PriceAge && storedAt-origin > m.slowestAge {
 			m.slowestAge, m.SlowestRound = storedAt-origin, fmt.Sprintf("seed %d, round %d, node %d", config.Seed, header.Round, id)
 		}
-		if storedAt > config.GetSampleTime(header.Round+1) {
+		if storedAt > config.GetSampleTime(header.Round)+result.Genesis.Deadline() {
 			m.Counts[MissedDeadlines]++
 		}
 		m.Counts["timely reports"]++

@@ -68,6 +68,7 @@ func (e *Exchange) scheduleNextBatch(member int) {
 	}
 	e.members.Schedule(e.members.Peers[member], peers.Transfer{
 		Kind:     e.chooseKind(peers.TransferCommits, peers.TransferReveals),
+		Lane:     e.Lane,
 		Size:     size,
 		IsUrgent: stream.urgent.Has(batch[0]),
 		Send:     func() { e.sendNextBatch(member) },

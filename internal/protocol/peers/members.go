@@ -10,9 +10,6 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// minStallTimeout is the earliest deadline of a round, at any period.
-const minStallTimeout = 5 * time.Second
-
 // Members is the table as one committee indexes it.
 type Members struct {
 	*Table
@@ -75,9 +72,9 @@ func (m *Members) GetMaxPairGrace() time.Duration {
 	return m.Timing.GetMaxPairGrace(len(m.Peers), len(m.Committee.Pairs))
 }
 
-// GetStallTimeout returns Timing.GetSlowestRound for this committee, and at least minStallTimeout.
+// GetStallTimeout returns Timing.GetSlowestRound for this committee, and at least chain.MinDeadline.
 func (m *Members) GetStallTimeout() time.Duration {
-	return max(m.Timing.GetSlowestRound(len(m.Peers), len(m.Committee.Pairs)), minStallTimeout)
+	return max(m.Timing.GetSlowestRound(len(m.Peers), len(m.Committee.Pairs)), chain.MinDeadline)
 }
 
 // GetGrace returns the round trip to member with processing, up to Timing.MaxGrace. That to a quorum can be much shorter.

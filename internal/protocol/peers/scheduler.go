@@ -58,6 +58,8 @@ const (
 // Transfer is a reply, or a push that depends on a peer's claims.
 type Transfer struct {
 	Kind TransferKind
+	// Lane keeps the transfers of the slots in progress from replacing each other. It is below the window size.
+	Lane int
 	// Size is the expected size in bytes. The peer is charged the actual size.
 	Size int
 	// IsUrgent marks what a view's leader proposes, collects or has relayed. The caller bounds its size per view.
@@ -68,7 +70,7 @@ type Transfer struct {
 
 // flow is the scheduler's state of one peer.
 type flow struct {
-	// transfers are sorted by kind, and hold at most one of each.
+	// transfers are sorted by kind, and hold at most one of each kind and lane.
 	transfers []Transfer
 	// share is the peer's part of the committee's weight, or 0.
 	share float64
@@ -110,7 +112,7 @@ func (t *Table) setShares(committee *chain.Committee) {
 	}
 }
 
-// Schedule queues transfer for p. It replaces a waiting transfer of the same kind, which bounds the queue without
+// Schedule queues transfer for p. It replaces a waiting transfer of the same kind and lane, which bounds the queue without
 // dropping the request of one peer for that of another.
 func (t *Table) Schedule(p *Peer, transfer Transfer) {
 	if len(t.backlogged) == 0 && t.clock.HasReached(t.idleAt) {
@@ -121,8 +123,8 @@ func (t *Table) Schedule(p *Peer, transfer Transfer) {
 		p.virtualStart = max(p.virtualStart, t.virtualTime)
 	}
 
-	index, isWaiting := slices.BinarySearchFunc(p.transfers, transfer.Kind, func(waiting Transfer, kind TransferKind) int {
-		return cmp.Compare(waiting.Kind, kind)
+	index, isWaiting := slices.BinarySearchFunc(p.transfers, transfer, func(waiting, added Transfer) int {
+		return cmp.Or(cmp.Compare(waiting.Kind, added.Kind), cmp.Compare(waiting.Lane, added.Lane))
 	})
 	if isWaiting {
 		p.transfers[index] = transfer

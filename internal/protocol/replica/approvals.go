@@ -23,7 +23,7 @@ const (
 type ApprovalStatus struct {
 	// IsFollowing is true for this node and for the peers of the mesh that count toward a proposed committee's quorum.
 	IsFollowing map[chain.MemberKey]bool
-	// Committed are the approvals that the round in progress can count, even if they have been withdrawn.
+	// Committed are the approvals that the rounds in progress can count, even if they have been withdrawn.
 	Committed []chain.Hash
 	// IsCommitUnknown is true if this member may have signed a report for the round in progress that its log lacks.
 	IsCommitUnknown bool
@@ -93,7 +93,8 @@ func (r *Replica) isFollowing(key chain.MemberKey) bool {
 
 func (r *Replica) observeStatusHeight(p *peers.Peer, height uint64) {
 	p.CurrentStatusAt = 0
-	if height >= r.current.number-min(r.current.number, maxFollowerLagHeights) {
+	maxLag := maxFollowerLagHeights + r.getWindowHeightCount() - heightsPerRound
+	if height >= r.current.number-min(r.current.number, maxLag) {
 		p.CurrentStatusAt = r.clock.Now
 	}
 }
@@ -129,9 +130,11 @@ func (r *Replica) isProposedMember(key chain.MemberKey) bool {
 
 func (r *Replica) getApprovalStatus() ApprovalStatus {
 	status := ApprovalStatus{IsCommitUnknown: r.signing.GetRefusal().IsFenced()}
-	if seal := r.findHeight(r.tip.SealHeight()); seal != nil {
-		status.Committed = seal.signing.ListOwnApprovals()
+	for _, s := range r.slots {
+		status.Committed = append(status.Committed, s.seal.signing.ListOwnApprovals()...)
 	}
+	slices.SortFunc(status.Committed, chain.CompareHashes)
+	status.Committed = slices.Compact(status.Committed)
 	if len(r.documents.approved) > 0 {
 		status.IsFollowing = map[chain.MemberKey]bool{}
 		for _, p := range r.peers.List {

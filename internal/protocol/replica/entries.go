@@ -13,33 +13,44 @@ import (
 // sampleEstimateTolerance is the least change of the estimated sample time that the driver is told of.
 const sampleEstimateTolerance = 10 * time.Millisecond
 
-// advancePacer ticks, and chooses the round to commit for.
+// advancePacer ticks, and chooses the round and the sample time of the newest slot.
 func (r *Replica) advancePacer() {
-	h := r.current
-	previousPulse := r.pacer.Pulse()
-	r.pacer.Advance(r.wall, r.getProgress())
+	h := r.getNewestSlot().seal
+	previousPulse, progress := r.pacer.Pulse(), r.getProgress()
+	r.pacer.Advance(r.wall, progress)
 
 	pulse := r.pacer.Pulse()
 	if pulse > previousPulse {
 		r.output.Events = append(r.output.Events, Event{Kind: EventPulse, Height: h.number, Round: pulse})
 	}
-	if h.pool.IsSeal() && !h.signing.HasCommitted() {
-		// Beside commits of more than W/3, the honest members can form no quorum for a later pulse.
-		h.round = max(cmp.Or(h.collector.GetCommitRound(), pulse), r.tip.MinRound())
+	if progress.IsSealed || progress.HasCommitted {
+		return
+	}
+	// Beside commits of more than W/3, the honest members can form no quorum for a later pulse.
+	h.round = cmp.Or(progress.CommitRound, max(pulse, progress.ParentRound+1))
+	switch {
+	case r.pacer.HasPulsed(progress):
+		h.sampleAt = r.pacer.GetSampleTime(r.wall)
+	// The parent has passed that round. The seal needs this commit to end, after which the committee restarts.
+	case progress.CommitRound != 0:
+		h.sampleAt = r.clock.Now
+	default:
+		h.sampleAt = 0
 	}
 }
 
 func (r *Replica) getProgress() round.Progress {
-	h := r.current
-	parent := r.tip.Header
-	return round.Progress{
-		ParentRound:  r.tip.MinRound() - 1,
-		IsSealed:     !h.pool.IsSeal(),
-		FollowsGap:   parent.Round > parent.PreviousRound+1 || r.tip.Incarnation > parent.Round,
+	newest, parent := r.getNewestSlot(), r.tip.Header
+	progress := round.Progress{
+		ParentRound:  max(r.getParentRound(newest.seal), r.tip.MinRound()-1),
+		IsSealed:     newest.price != nil,
+		FollowsGap:   len(r.slots) == 1 && (parent.Round > parent.PreviousRound+1 || r.tip.Incarnation > parent.Round),
 		IsRecovering: !r.isCaughtUp,
-		HasCommitted: h.signing.HasCommitted(),
-		CommitRound:  h.collector.GetCommitRound(),
 	}
+	if !progress.IsSealed {
+		progress.HasCommitted, progress.CommitRound = newest.seal.signing.HasCommitted(), newest.seal.pool.GetCommitRound()
+	}
+	return progress
 }
 
 func (r *Replica) hasPulsed() bool { return r.pacer.HasPulsed(r.getProgress()) }
@@ -61,14 +72,17 @@ func (r *Replica) estimateSampleTime() {
 }
 
 // sampleAndCommit commits once per seal height, at the sample time of the round that has pulsed.
-func (r *Replica) sampleAndCommit() {
-	h := r.current
-	if !h.pool.IsSeal() || h.signing.HasCommitted() || !r.hasPulsed() {
+func (r *Replica) sampleAndCommit(h *height) {
+	if !h.pool.IsSeal() || h.signing.HasCommitted() || h.sampleAt == 0 {
 		return
 	}
-	sampleAt := r.pacer.GetSampleTime(r.wall)
+	// The report of a handover must approve the change again, which an unpublished slot may have scheduled.
+	if r.tip.PendingCommitteeHash().IsZero() && r.signing.MayHandOver(h.signing, h.round) {
+		return
+	}
+	sampleAt := h.sampleAt
 	// The others may have committed for a skipped round. A member that has fetched the parent learns that from its state request.
-	if r.decided[0] == nil && h.round > r.tip.Header.Round+1 {
+	if r.published == nil && h.followsTip && h.round > r.getParentRound(h)+1 {
 		sampleAt = max(sampleAt, h.enteredAt+r.members.Timing.Unit)
 	}
 	r.clock.ScheduleAt(sampleAt)
@@ -92,10 +106,15 @@ func (r *Replica) sampleAndCommit() {
 
 	r.pacer.RestartClockReadings()
 	h.dueAt = r.clock.Now
-	// If rounds follow back to back, a timely member may still be fetching the previous one.
-	h.startAt = max(r.clock.Now, r.pacer.GetCollectionStart(), h.enteredAt+r.getCatchUpTime())
-	// A round that faster clocks have started early has time for the whole fetch, at short periods too.
-	h.startAt = max(h.startAt, min(h.enteredAt+r.members.Timing.HandoverCatchUp, r.pacer.GetScheduledStart(h.round, r.wall)))
+	h.startAt = r.clock.Now
+	if h.round == r.pacer.Pulse() || h == r.getNewestSlot().seal {
+		h.startAt = max(h.startAt, r.pacer.GetCollectionStart())
+	}
+	if h.followsTip {
+		// A timely member may still be fetching the tip. A round that faster clocks have started early has time for the whole fetch.
+		earlyStartAt := min(h.enteredAt+r.members.Timing.HandoverCatchUp, r.pacer.GetScheduledStart(h.round, r.wall))
+		h.startAt = max(h.startAt, h.enteredAt+r.getCatchUpTime(), earlyStartAt)
+	}
 	r.members.SendToMembers(r.members.Others, wire.NewEntryMessage(h.number, h.signing.GetOwnEntry()))
 	h.reportEvent(EventEntry, "")
 }
@@ -114,16 +133,15 @@ func (r *Replica) getCatchUpTime() time.Duration {
 }
 
 // freezeOrRepairEntries freezes the pool when the collector says so, and requests its missing entries until then.
-func (r *Replica) freezeOrRepairEntries() {
-	h := r.current
+func (r *Replica) freezeOrRepairEntries(h *height) {
 	// Before the own commit the timers have no start. That commit is at most one lead after a quorum's.
 	if h.pool.IsSeal() && !h.signing.HasCommitted() {
 		return
 	}
 
 	r.clock.SetOnce(&h.startAt)
-	awaited := r.findAwaitedMembers()
-	extraGrace := r.getExtraGrace(awaited)
+	awaited := r.findAwaitedMembers(h)
+	extraGrace := r.getExtraGrace(h, awaited)
 
 	// Announcers of a third include a timely honest member, whose set has every timely entry. The further entries of a
 	// member that freezes after them would reach the others as they vote for the union, and split that view.
@@ -149,20 +167,20 @@ func (r *Replica) freezeOrRepairEntries() {
 func (h *height) freeze(members chain.Bitmap, reason string) (isFrozen bool) {
 	isFrozen = h.signing.Freeze(members)
 	if isFrozen {
+		h.freezeReason = reason
 		h.reportEvent(EventFreeze, reason)
 	}
 	return isFrozen
 }
 
 // findAwaitedMembers returns the members whose entries get the grace interval.
-func (r *Replica) findAwaitedMembers() chain.Bitmap {
-	h := r.current
+func (r *Replica) findAwaitedMembers(h *height) chain.Bitmap {
 	if !h.pool.IsSeal() {
 		connected := r.members.Select(func(p *peers.Peer) bool { return p.IsConnected })
 		return connected.Intersect(h.pool.Possible)
 	}
 	// A member's tick for this round can come after a quorum of commits, if its clock is slow.
-	awaited := r.members.FindResponsive(r.tip.Header.Round)
+	awaited := r.members.FindResponsive(r.getParentRound(h))
 	if r.tip.Incarnation == r.tip.Header.Incarnation {
 		return awaited
 	}
@@ -173,8 +191,7 @@ func (r *Replica) findAwaitedMembers() chain.Bitmap {
 }
 
 // getExtraGrace returns how much longer than the grace interval the missing entries of awaited members get.
-func (r *Replica) getExtraGrace(awaited chain.Bitmap) time.Duration {
-	h := r.current
+func (r *Replica) getExtraGrace(h *height, awaited chain.Bitmap) time.Duration {
 	switch {
 	// Only a certificate starts a view before the own freeze. Honest members of more than W/3 have then frozen, and the inclusion
 	// rule protects every entry that all of them awaited. Waiting longer would let them raise the view, and so the timeouts.
@@ -191,7 +208,7 @@ func (r *Replica) getExtraGrace(awaited chain.Bitmap) time.Duration {
 
 // getCommitGrace returns the extra grace that the recent rounds give the commits of missing.
 func (r *Replica) getCommitGrace(missing chain.Bitmap) time.Duration {
-	exclusionGrace := r.exclusions.GetExtraGrace(r.config.Genesis.Period(), r.members.Committee, missing)
+	exclusionGrace := r.exclusions.GetExtraGrace(r.config.Genesis.Deadline(), r.members.Committee, missing)
 	return max(exclusionGrace, r.pairLosses.GetCommitGrace(r.members.GetMaxPairGrace()))
 }
 

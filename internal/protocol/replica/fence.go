@@ -86,7 +86,9 @@ func (r *Replica) needsFenceAnswer(p *peers.Peer) bool {
 }
 
 // isHandshakeOpen reports whether a further answer can still change anything.
-func (r *Replica) isHandshakeOpen() bool { return !r.isCaughtUp || r.tip.MinRound() <= r.fence.Limit() }
+func (r *Replica) isHandshakeOpen() bool {
+	return !r.isCaughtUp || r.signing.GetStamp() <= r.fence.Limit()
+}
 
 // repeatFenceRequests has its own timer, because that of a height restarts with each round that is synced.
 func (r *Replica) repeatFenceRequests() {
@@ -155,7 +157,7 @@ func (r *Replica) newSigningStatus() *wire.SigningStatus {
 
 // getOpenFence returns the fence under committee, or 0 if the chain has passed it.
 func (r *Replica) getOpenFence(committee *chain.Committee) uint64 {
-	if fence := r.signing.GetFence(committee); fence >= r.tip.MinRound() {
+	if fence := r.signing.GetFence(committee); fence >= r.signing.GetStamp() {
 		return fence
 	}
 	return 0

@@ -45,7 +45,11 @@ func (i *incarnations) noteDecision(decision *restart.Ballot, isLinked bool) {
 
 // observePosition takes in the height that message names. The rounds of a peer in a superseded incarnation are not fetched.
 func (r *Replica) observePosition(p *peers.Peer, message *wire.Message) {
-	if named := getNamedPosition(message); named.exceeds(position{p.Incarnation, p.Height}) {
+	named := getNamedPosition(message)
+	if isForAnySlot(message) {
+		named.height -= min(named.height, r.getWindowHeightCount()-heightsPerRound)
+	}
+	if named.exceeds(position{p.Incarnation, p.Height}) {
 		p.Incarnation, p.Height = named.incarnation, named.height
 	}
 	r.limitHeight(p)
@@ -189,7 +193,7 @@ func (r *Replica) adoptBase(decision *restart.Ballot) bool {
 	case base != nil && r.rewindTip(header.Height-heightsPerRound, header.PreviousHash):
 		transcript := decision.Transcript
 		if transcript == nil {
-			transcript = r.current.pool.FindTranscript(header)
+			transcript = r.findTranscript(header)
 		}
 		r.publish(Published{Round: base, Transcript: transcript})
 	// The adoption of an earlier restart has truncated the chain that the base was linked to.

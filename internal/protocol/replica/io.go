@@ -192,7 +192,7 @@ type Status struct {
 	Approvals ApprovalStatus
 	// NonVoting holds the members, this one included, that run but do not vote.
 	NonVoting chain.Bitmap
-	// IsBehind is true while an honest member is more than a round ahead.
+	// IsBehind is true while an honest member is more rounds ahead than can be in progress at once.
 	IsBehind bool
 
 	// Fence is the highest stamp at which this process signs nothing. IsFenced means that it signs nothing in the round in progress.

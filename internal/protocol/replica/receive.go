@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,12 +11,13 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// Limits of one peer's messages for later heights. A node further behind catches up by rounds.
+// Limits of one peer's messages for later heights. A node that is more than the window behind catches up by rounds.
 const (
-	maxBufferedHeights = heightsPerRound
-	maxBufferedCount   = 32
-	minBufferedSize    = 64 << 10
-	maxBufferedSize    = 256 << 10
+	maxBufferedCount = 32
+	// maxBufferedCountPerSlot is added for each slot of the window beyond the first.
+	maxBufferedCountPerSlot = 8
+	minBufferedSize         = 64 << 10
+	maxBufferedSize         = 256 << 10
 )
 
 // Receive implements Machine.
@@ -84,7 +86,7 @@ func (r *Replica) receiveAtHeight(p *peers.Peer, message *wire.Message) {
 
 // route delivers a message to the height that it concerns, if the sender is a member there.
 func (r *Replica) route(p *peers.Peer, message *wire.Message) {
-	if getNamedPosition(message).exceeds(r.getPosition()) {
+	if r.isEarly(message) {
 		r.buffer(p, message)
 		return
 	}
@@ -100,7 +102,7 @@ func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 		r.reportDrop(wire.DropNonMember)
 		return
 	}
-	isLate := h.number <= r.tip.Header.Height || !r.isRoundInProgress()
+	isLate := h.number <= r.tip.Header.Height || h == r.current && !r.isRoundInProgress()
 	if message.GetEntry() != nil {
 		r.observeEntryDelay(h, member)
 	}
@@ -111,13 +113,25 @@ func isEntriesRequest(message *wire.Message) bool {
 	return message.GetEntryRequest() != nil || message.GetBlockRequest() != nil
 }
 
-func (r *Replica) findHeight(number uint64) *height {
-	for _, h := range [...]*height{r.current, r.decided[0], r.decided[1]} {
-		if h != nil && h.number == number {
-			return h
-		}
+// isEarly reports whether message is for a height that is not open, or for the votes of a price height without a parent.
+func (r *Replica) isEarly(message *wire.Message) bool {
+	if !getNamedPosition(message).exceeds(r.getPosition()) {
+		return false
 	}
-	return nil
+	h := r.findHeight(message.GetHeight())
+	return h == nil || message.GetIncarnation() != r.tip.Incarnation || r.isWaitingForParent(h) && !isForAnySlot(message)
+}
+
+// isForAnySlot reports whether the sender of message need not have published the parent of its height.
+func isForAnySlot(message *wire.Message) bool {
+	switch message.GetBody().(type) {
+	case *wire.Message_Status, *wire.Message_FenceAnswer, *wire.Message_StateRequest:
+		return false
+	case *wire.Message_Entry, *wire.Message_EntryRequest:
+		return true
+	default:
+		return wire.IsSealHeight(message.GetHeight())
+	}
 }
 
 // buffer keeps an early message, such as a reveal that overtook the seal's finalization.
@@ -128,8 +142,9 @@ func (r *Replica) buffer(p *peers.Peer, message *wire.Message) {
 	}
 
 	size := estimateDecodedSize(message)
-	isTooEarly := message.GetHeight() > r.current.number+maxBufferedHeights
-	isFull := len(p.Buffered) == maxBufferedCount || p.BufferedSize+size > r.getBufferedSizeLimit()
+	isTooEarly := message.GetHeight() > r.getNewestSlot().getHeight().number+r.getWindowHeightCount()
+	countLimit := maxBufferedCount + maxBufferedCountPerSlot*(r.config.Genesis.WindowSize()-1)
+	isFull := len(p.Buffered) == countLimit || p.BufferedSize+size > r.getBufferedSizeLimit()
 	if isTooEarly || isFull {
 		r.reportDrop(wire.DropFuture)
 		return
@@ -154,14 +169,18 @@ func estimateDecodedSize(message *wire.Message) int {
 	return proto.Size(message) + sliceHeaderSize*len(block.GetEntries())
 }
 
-func (r *Replica) replayBuffered(p *peers.Peer) {
-	messages := p.Buffered
-	p.Buffered = nil
-	p.BufferedSize = 0
-
-	for _, message := range messages {
-		if !r.getPosition().exceeds(getNamedPosition(message)) {
-			r.route(p, message)
-		}
+// replayAllBuffered delivers the buffered messages that are no longer early, and drops those of finished heights.
+func (r *Replica) replayAllBuffered() {
+	for _, p := range r.peers.List {
+		p.Buffered = slices.DeleteFunc(p.Buffered, func(message *wire.Message) bool {
+			if r.isEarly(message) {
+				return false
+			}
+			p.BufferedSize -= estimateDecodedSize(message)
+			if !r.getPosition().exceeds(getNamedPosition(message)) {
+				r.route(p, message)
+			}
+			return true
+		})
 	}
 }

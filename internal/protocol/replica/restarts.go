@@ -41,7 +41,7 @@ func (e restartEffects) ReportConflict(evidence *chain.Evidence) { e.height.Repo
 func (r *Replica) AcceptDataLoss(committeeHash chain.Hash) { r.signing.AcceptDataLoss(committeeHash) }
 
 func (r *Replica) getSituation() policy.Situation {
-	return policy.Situation{Members: r.members, Tip: &r.tip, Own: r.newSigningStatus()}
+	return policy.Situation{Members: r.members, Tip: &r.tip, Stamp: r.signing.GetStamp(), Own: r.newSigningStatus()}
 }
 
 // advanceRestart requests, enters and decides a restart as far as the rules and the timers allow.

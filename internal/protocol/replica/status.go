@@ -42,7 +42,7 @@ func (r *Replica) announceStatus() {
 		return
 	}
 
-	r.roles = broadcast.ElectRoles(r.members, r.members.FindResponsive(r.tip.Header.Round))
+	r.roles = broadcast.ElectRoles(r.members, r.members.FindResponsive(r.getParentRound(r.getNewestSlot().seal)))
 	message := r.newStatus()
 	r.announced = message.GetStatus()
 	r.peers.SendToConnected(message, func(*peers.Peer) bool { return true })
@@ -161,6 +161,8 @@ func (r *Replica) explainRefusal() string {
 	case signing.RefusalFence:
 		return fmt.Sprintf("this process is fenced, and signs nothing until the chain has passed round %d or the committee has restarted",
 			max(r.signing.GetFence(r.tip.Committee), r.tip.MinRound()))
+	case signing.RefusalStaleSeal:
+		return fmt.Sprintf("the seal after round %d has no later round, so the committee restarts", r.tip.Header.Round)
 	default:
 		return ""
 	}

@@ -15,9 +15,9 @@ import (
 // maxRejoinRetransmissions bounds how long a member stays passive after it was behind: the last round to fetch, and the one in progress.
 const maxRejoinRetransmissions = 2
 
-// isBehind reports whether an honest member is more than a round ahead.
+// isBehind reports whether an honest member is more than the window ahead.
 func (r *Replica) isBehind() bool {
-	return r.members.IsHonestMemberAbove(r.current.number + maxBufferedHeights)
+	return r.members.IsHonestMemberAbove(r.current.number + r.getWindowHeightCount())
 }
 
 // advanceRejoin keeps a member that was behind passive until it is between rounds. Its late commit would split the frozen sets,
@@ -135,11 +135,19 @@ func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse
 		}
 		// A response may omit the transcript, and the log's reset then drops this member's only copy.
 		if synced.Transcript == nil {
-			synced.Transcript = r.current.pool.FindTranscript(&synced.Round.Header)
+			synced.Transcript = r.findTranscript(&synced.Round.Header)
 		}
 		r.publish(Published{Round: synced.Round, Transcript: synced.Transcript})
 	}
 	r.resumeAfterSync()
+}
+
+// findTranscript returns the inputs of a certified round of the window if they are held, or nil.
+func (r *Replica) findTranscript(header *chain.Header) *chain.Transcript {
+	if h := r.findHeight(header.Height); h != nil {
+		return h.pool.FindTranscript(header)
+	}
+	return nil
 }
 
 func (r *Replica) resumeAfterSync() {

@@ -22,52 +22,35 @@ const (
 type Collector struct {
 	// SealWait is how long the seal of this price height may have waited for commits because of exclusions.
 	SealWait time.Duration
+	// ParentRound is that of the parent of a price height, once it is published.
+	ParentRound uint64
 
 	members *peers.Members
 	pool    *pool.Pool
-	// parentRound is the newest published round.
-	parentRound uint64
-	// addedCount arrivals of the pool are in roundWeights or coverage.
+	// addedCount arrivals of the pool are in coverage.
 	addedCount int
-	// roundWeights has the commits' weight by round. commitRound is the highest round with more than W/3.
-	roundWeights map[uint64]uint64
-	commitRound  uint64
 	// coverage is nil at a seal height.
 	coverage *pairCoverage
 	enoughAt time.Duration
 }
 
 // NewCollector returns the collector of entries.
-func NewCollector(members *peers.Members, entries *pool.Pool, parentRound uint64) *Collector {
-	c := &Collector{members: members, pool: entries, parentRound: parentRound, roundWeights: map[uint64]uint64{}}
+func NewCollector(members *peers.Members, entries *pool.Pool) *Collector {
+	c := &Collector{members: members, pool: entries}
 	if !entries.IsSeal() {
 		c.coverage = newPairCoverage(members.Committee)
 	}
 	return c
 }
 
-// GetCommitRound returns the highest round with commits of more than W/3, or 0.
-func (c *Collector) GetCommitRound() uint64 {
-	c.addArrivals()
-	return c.commitRound
-}
-
 func (c *Collector) addArrivals() {
+	if c.pool.IsSeal() {
+		return
+	}
 	for _, entry := range c.pool.Arrivals[c.addedCount:] {
-		if entry.Commit != nil {
-			c.addCommit(entry.Commit)
-		} else {
-			c.coverage.addReveal(entry.Reveal)
-		}
+		c.coverage.addReveal(entry.Reveal)
 	}
 	c.addedCount = len(c.pool.Arrivals)
-}
-
-func (c *Collector) addCommit(commit *chain.Commit) {
-	c.roundWeights[commit.Round] += c.members.GetWeight(commit.Member)
-	if c.members.Committee.ExceedsThird(c.roundWeights[commit.Round]) {
-		c.commitRound = max(c.commitRound, commit.Round)
-	}
 }
 
 // GetGraceEnd returns when the entries of all timely members have arrived, if they were due at startAt.
@@ -132,10 +115,7 @@ func (c *Collector) hasEnoughEntries(awaited chain.Bitmap) bool {
 // canFreezeCommits reports whether one round has a quorum, or the awaited members cannot complete one.
 func (c *Collector) canFreezeCommits(awaited chain.Bitmap) bool {
 	committee := c.members.Committee
-	var weight uint64
-	for _, roundWeight := range c.roundWeights {
-		weight = max(weight, roundWeight)
-	}
+	weight := c.pool.GetLeadingRoundWeight()
 	missingWeight := committee.SumWeights(awaited.Subtract(c.pool.Members))
 	return committee.IsQuorum(weight) || !committee.IsQuorum(weight+missingWeight)
 }
@@ -152,5 +132,5 @@ func (c *Collector) canFreezeReveals() bool {
 
 // findLostReveals returns the members that claim to have lost their own reveals, which they could as well withhold.
 func (c *Collector) findLostReveals() chain.Bitmap {
-	return c.members.Select(func(p *peers.Peer) bool { return p.Status.GetIsRevealLost() && p.Status.GetTipRound() == c.parentRound })
+	return c.members.Select(func(p *peers.Peer) bool { return p.Status.GetIsRevealLost() && p.Status.GetTipRound() == c.ParentRound })
 }

@@ -40,7 +40,7 @@ func TestCommitsAreFrozen(t *testing.T) {
 			require.NoError(t, commits.AddMissing([][]byte{tip.SignCommit(chaintest.NewKey(member), round,
 				&chain.Reveal{Member: member}).Encode()}))
 		}
-		reason, _ := waitForFreeze(NewCollector(newMembers(tip), commits, 0), test.awaited)
+		reason, _ := waitForFreeze(NewCollector(newMembers(tip), commits), test.awaited)
 		require.Equal(t, test.expected, reason, name)
 	}
 }
@@ -63,7 +63,7 @@ func TestRevealsWaitForTheCutoffOnlyIfMostPairsDependOnIt(t *testing.T) {
 		require.NoError(t, err)
 		reveals, members := pool.NewRevealPool(tip, seal), newMembers(tip)
 		require.NoError(t, reveals.AddMissing(encoded[:3]))
-		reason, elapsed := waitForFreeze(NewCollector(members, reveals, 0), reveals.Possible)
+		reason, elapsed := waitForFreeze(NewCollector(members, reveals), reveals.Possible)
 		require.Equal(t, expected, reason, "%d abstentions", abstentionCount)
 		require.Equal(t, map[string]time.Duration{FreezeGrace: members.Timing.Grace, FreezeCutoff: members.Timing.Cutoff}[expected],
 			elapsed)

@@ -56,12 +56,12 @@ func needsAbsentWeight(round *chain.Round, committee *chain.Committee, transcrip
 }
 
 // GetExtraGrace returns how much longer the commits of the missing members of committee are awaited. Every member gets
-// up to period/8, so that faulty members cannot exclude another one in each round. A member that was itself unsealed
-// gets up to period/4, which still leaves the slowest honest clock time for the deadline.
-func (h ExclusionHistory) GetExtraGrace(period time.Duration, committee *chain.Committee, missing chain.Bitmap) time.Duration {
-	grace := min(square(len(h))*exclusionGrace, period/8)
+// up to deadline/8, so that faulty members cannot exclude another one in each round. A member that was itself unsealed
+// gets up to deadline/4, which still leaves the slowest honest clock time to publish.
+func (h ExclusionHistory) GetExtraGrace(deadline time.Duration, committee *chain.Committee, missing chain.Bitmap) time.Duration {
+	grace := min(square(len(h))*exclusionGrace, deadline/8)
 	for member := range missing.All() {
-		grace = max(grace, min(square(h.countExclusions(committee.Members[member].PublicKey))*period/8, period/4))
+		grace = max(grace, min(square(h.countExclusions(committee.Members[member].PublicKey))*deadline/8, deadline/4))
 	}
 	return grace
 }

@@ -17,6 +17,9 @@ const earlyPulseMargin = time.Second
 // clockDecayRounds is the number of own commits that lower a member's highest clock reading by one period.
 const clockDecayRounds = 100
 
+// maxSpacingDivisor bounds by how much overlapping rounds can be more than a period apart: by a sixteenth, and a delay.
+const maxSpacingDivisor = 16
+
 // Pacer synchronizes sampling without trusting any one clock (Srikanth and Toueg). A member ticks a round by its own
 // clock, or echoes the round that more than W/3 have ticked. A quorum of ticks is the round's pulse.
 type Pacer struct {
@@ -68,7 +71,8 @@ func (p *Pacer) Pulse() uint64 { return p.pulse }
 
 // Progress is the state of the chain that ticks depend on.
 type Progress struct {
-	// ParentRound is the newest published round, or the last before a restart. IsSealed means that the next one has a final seal.
+	// ParentRound is that of the slot before the newest open one, or the last before a restart.
+	// IsSealed means that the newest slot has a final seal.
 	ParentRound uint64
 	IsSealed    bool
 	// FollowsGap means that rounds were skipped before ParentRound.
@@ -120,14 +124,14 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 	if !progress.HasCommitted {
 		p.collectingSince = p.pulseAt
 	}
-	p.isPulseSuperseded = p.pulse < min(p.ownTick, p.getRoundAt(wall)) && progress.CommitRound == 0
+	p.isPulseSuperseded = p.pulse < min(p.ownTick, p.getRoundAt(wall.Add(-p.getSlack()/2))) && progress.CommitRound == 0
 }
 
-// HasPulsed reports whether there is a round to commit for. A pulse expires if this member could not commit for a whole
-// period, usually because the parent had stalled. Its round is past its deadline, and would delay the current one.
+// HasPulsed reports whether there is a round to commit for. A pulse expires if this member could not commit until the
+// deadline, usually because the parent had stalled. Its round would delay the current one.
 func (p *Pacer) HasPulsed(progress Progress) bool {
 	isInUse := progress.HasCommitted || progress.CommitRound != 0
-	isExpired := p.pulse == p.expiredPulse || p.members.Clock.HasReached(p.pulseAt+p.genesis.Period())
+	isExpired := p.pulse == p.expiredPulse || p.members.Clock.HasReached(p.pulseAt+p.genesis.Deadline())
 	return p.pulse > progress.ParentRound && (isInUse || !isExpired)
 }
 
@@ -188,12 +192,38 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 	wall = p.limitToQuorum(wall.Add(offset), progress.ParentRound+1).Add(-offset)
 	round := min(p.getRoundAt(wall.Add(offset)), chain.MaxRound)
 	clock.ScheduleAt(p.toMonotonic(max(round, p.ownTick)+1, wall) - offset)
+	round = p.keepSchedule(round, wall.Add(offset), progress.ParentRound)
 	if round < p.resumeRound && !clock.HasReached(p.resumeEndAt) {
 		clock.ScheduleAt(p.resumeEndAt)
 		return 0
 	}
 	return round
 }
+
+// keepSchedule returns the round to tick instead of clockRound, that of wall, if rounds overlap.
+// The round after parentRound is then neither skipped while it can meet its deadline, nor delayed by a slow clock:
+// faulty ticks could otherwise follow the fastest honest clock and then the slowest, and stop prices for their difference.
+func (p *Pacer) keepSchedule(clockRound uint64, wall time.Time, parentRound uint64) uint64 {
+	if p.getSlack() == 0 {
+		return clockRound
+	}
+	nextRound := parentRound + 1
+	if p.pulse == parentRound && p.pulseAt != 0 && nextRound <= p.GetHorizon(wall.Add(-p.members.Timing.Lead)) {
+		dueAt := p.pulseAt + p.genesis.Period() + p.genesis.Period()/maxSpacingDivisor
+		p.members.Clock.ScheduleAt(dueAt)
+		if p.members.Clock.HasReached(dueAt) {
+			clockRound = max(clockRound, nextRound)
+		}
+	}
+	// The other half of the slack is for the round itself.
+	if p.getRoundAt(wall.Add(-p.getSlack()/2)) <= nextRound {
+		return min(clockRound, nextRound)
+	}
+	return clockRound
+}
+
+// getSlack returns how long after the next sample time a round's deadline is.
+func (p *Pacer) getSlack() time.Duration { return p.genesis.Deadline() - p.genesis.Period() }
 
 // limitToQuorum returns wall, but in a round after nextRound only as far as the clocks of a quorum have come. Otherwise faulty
 // members could echo one fast clock's tick to skip rounds, or echo it to some members only and split the commits.
@@ -209,6 +239,7 @@ func (p *Pacer) limitToQuorum(wall time.Time, nextRound uint64) time.Time {
 // round that can still meet its deadline. A later start would make the following rounds late too.
 func (p *Pacer) planResume(wall time.Time, progress Progress) {
 	timing := p.members.Timing
+	wall = wall.Add(-p.getSlack())
 	backlogDuration := p.measureBacklogRound(wall, progress.ParentRound)
 	roundDuration := cmp.Or(backlogDuration, timing.LateRound)
 	wall = p.limitToQuorum(wall, progress.ParentRound+1)
@@ -268,10 +299,11 @@ func (p *Pacer) findQuorumLag(getOrigin func(*peers.Peer) time.Time) time.Durati
 	return min(max(lag, unit)-unit, p.GetClockSpread())
 }
 
-// IsPastDeadline reports whether the own clock and those of a quorum are in a later round than round. A status that an outage
+// IsPastDeadline reports whether the own clock and those of a quorum have passed the deadline of round. A status that an outage
 // has delayed looks like a slow clock, so each member's highest reading counts.
 func (p *Pacer) IsPastDeadline(round uint64, wall time.Time) bool {
 	lag := p.findQuorumLag(getMaxOrigin)
+	wall = wall.Add(-p.getSlack())
 	return p.getRoundAt(wall.Add(-lag)) > round && !p.isHonestClockBeforeDeadline(round, wall)
 }
 

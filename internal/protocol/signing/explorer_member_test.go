@@ -113,7 +113,7 @@ func (i *interruption) startMember(disk []*wire.Record, fence uint64) *member {
 	config.Fence.Start(nonce, fence)
 	config.Fence.Observe(horizon, 0)
 	m := &member{interruption: i, state: NewState(config, i.tip), disk: disk}
-	m.height = m.state.EnterSealHeight(i.tip, nil, chain.NewBitmap(memberCount), m)
+	m.height = enterSealHeight(m.state, i.tip, nil, m)
 	if m.height.GetDecidedBlock() != nil {
 		m.height = m.state.EnterPriceHeight(m.height, m)
 	}

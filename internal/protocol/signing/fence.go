@@ -1,8 +1,12 @@
 package signing
 
-import "github.com/pico-markets/oracle/chain"
+import (
+	"cmp"
 
-// Refusal is the reason for which a member signs nothing in the round after its tip.
+	"github.com/pico-markets/oracle/chain"
+)
+
+// Refusal is the reason for which a member signs nothing in the slots after its tip.
 type Refusal int
 
 // The refusals. A restart can end those from RefusalBehindLog on.
@@ -19,14 +23,16 @@ const (
 	RefusalRestart
 	RefusalLostLog
 	RefusalFence
+	// RefusalStaleSeal means that the slot has sealed a round that its parent has passed.
+	RefusalStaleSeal
 )
 
 // IsFenced reports whether r lasts until the next decision, so that the committee needs a quorum of other members or a restart.
 func (r Refusal) IsFenced() bool { return r >= RefusalBehindLog }
 
-// GetRefusal returns why this node, if it is a member, signs nothing at the current height.
+// GetRefusal returns why this node, if it is a member, signs nothing in the window.
 func (s *State) GetRefusal() Refusal {
-	switch stamp := s.tip.MinRound(); {
+	switch {
 	case s.isBelowCheckpoint():
 		return RefusalCheckpoint
 	case s.isBehindLog:
@@ -35,17 +41,22 @@ func (s *State) GetRefusal() Refusal {
 		return RefusalRestart
 	case s.GetLostThrough() != 0:
 		return RefusalLostLog
-	case s.log.isClosed || stamp <= s.config.Fence.GetRound(s.tip.Committee):
+	case s.log.isClosed || s.stamp <= s.config.Fence.GetRound(s.tip.Committee):
 		return RefusalFence
+	case s.hasStaleSeal():
+		return RefusalStaleSeal
 	case !s.tip.HasHistory():
 		return RefusalNoHistory
 	// The fence of a later process covers only the rounds up to its horizon.
-	case max(stamp, s.current.round) > s.config.Fence.Horizon():
+	case max(s.tip.MinRound(), s.getFirstHeight().round) > s.config.Fence.Horizon():
 		return RefusalHorizon
 	default:
 		return NoRefusal
 	}
 }
+
+// getFirstHeight returns the lowest height in progress.
+func (s *State) getFirstHeight() *Height { return cmp.Or(s.slots[0].price, s.slots[0]) }
 
 func (s *State) isBelowCheckpoint() bool { return s.tip.Header.Height < s.config.CheckpointHeight }
 
@@ -56,7 +67,7 @@ func (s *State) GetFence(committee *chain.Committee) uint64 {
 
 // GetLostThrough returns the highest stamp of a signature that a lost log may have held, or 0 once a decision has passed it.
 func (s *State) GetLostThrough() uint64 {
-	if lostThrough := s.config.Fence.LimitLoss(s.tip.Committee, s.log.lostThrough); lostThrough >= s.tip.MinRound() {
+	if lostThrough := s.config.Fence.LimitLoss(s.tip.Committee, s.log.lostThrough); lostThrough >= s.stamp {
 		return lostThrough
 	}
 	return 0

@@ -22,7 +22,7 @@ func (f *fixture) answerFence(tick uint64) *fixture {
 func (f *fixture) storeRound(round *chain.Round) {
 	f.stored[round.Header.Height] = round
 	tip := f.tip.Extend(round, f.builder.Committees[round.Header.NextCommitteeHash])
-	f.Height = f.state.EnterSealHeight(tip, nil, chain.NewBitmap(memberCount), f)
+	f.Height = enterSealHeight(f.state, tip, nil, f)
 }
 
 // storeRoundOfNumber stores a successor of the tip with the given number.

@@ -55,8 +55,16 @@ func startConfiguredNode(id int, config Config) *fixture {
 	f.stored = map[uint64]*chain.Round{0: {Header: *tip.Header}}
 	config.GetRound = func(height uint64) *chain.Round { return f.stored[height] }
 	f.state = NewState(config, tip)
-	f.Height = f.state.EnterSealHeight(tip, nil, chain.NewBitmap(memberCount), f)
+	f.Height = enterSealHeight(f.state, tip, nil, f)
 	return f
+}
+
+// enterSealHeight returns the first slot after tip.
+func enterSealHeight(state *State, tip chain.Tip, decision *restart.Ballot, effects Effects) *Height {
+	if state.SetTip(tip, decision) > 0 {
+		return state.slots[0]
+	}
+	return state.OpenSlot(chain.NewBitmap(memberCount), effects)
 }
 
 // newFixture returns member 0 with an empty log, ready to sign.

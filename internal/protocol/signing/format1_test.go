@@ -34,7 +34,7 @@ func migrateDisk(member int, disk releasedlogs.Disk, lostThrough uint64) *State 
 		Signer: chaintest.NewKey(member), Verifier: chain.StandardVerifier{}, Fence: fence, Records: disk.Log,
 		GetRound: func(height uint64) *chain.Round { return stored[height] },
 	}, tip)
-	state.EnterSealHeight(tip, nil, chain.NewBitmap(memberCount), new(fixture))
+	enterSealHeight(state, tip, nil, new(fixture))
 	return state
 }
 

@@ -35,6 +35,8 @@ type Height struct {
 	// self is this node's member index, or -1.
 	self int
 
+	// price is the next height of a seal height, once it is entered.
+	price *Height
 	// ownCommit is this member's only commit of the round, with its opening. It is nil at a price height.
 	ownCommit *wire.OwnCommit
 	// ownEntry is the own commit or reveal, if Pool has accepted it.
@@ -50,11 +52,11 @@ type Height struct {
 	finalized *consensus.Certificate
 }
 
-func (s *State) newHeight(number uint64, entries *pool.Pool, offenders chain.Bitmap, effects Effects) *Height {
+func (s *State) newHeight(tip chain.Tip, number uint64, entries *pool.Pool, offenders chain.Bitmap, effects Effects) *Height {
 	h := &Height{
 		Pool:         entries,
 		state:        s,
-		tip:          s.tip,
+		tip:          tip,
 		number:       number,
 		offenders:    offenders,
 		self:         s.self,
@@ -72,13 +74,20 @@ func (s *State) newHeight(number uint64, entries *pool.Pool, offenders chain.Bit
 		Effects:   recorder{Effects: effects, height: h},
 		Offenders: offenders,
 	})
-	s.current = h
 	return h
 }
 
 // canSign is false for an observer, and wherever this member may have signed something that it does not know.
+// Only the price height after the tip has a parent to sign on.
 func (h *Height) canSign() bool {
-	return h.self >= 0 && h.state.current == h && h.state.GetRefusal() == NoRefusal
+	s := h.state
+	isOpen := h == s.slots[0].price || slices.Contains(s.slots, h) && h.price == nil && h.getMinRound() <= s.config.Fence.Horizon()
+	return h.self >= 0 && isOpen && s.GetRefusal() == NoRefusal
+}
+
+// getMinRound returns the round of this open seal height if no gap follows the tip.
+func (h *Height) getMinRound() uint64 {
+	return h.state.tip.MinRound() + (h.number-h.state.tip.SealHeight())/2
 }
 
 // HasCommitted reports whether this member has signed a commit at this height, also before a restart.
@@ -91,6 +100,11 @@ func (h *Height) GetOwnEntry() []byte { return h.ownEntry }
 // the report's member and salt. GetOwnEntry then returns the commit.
 func (h *Height) Commit(round uint64, report chain.Reveal) bool {
 	if !h.Pool.IsSeal() || h.HasCommitted() || !h.canSign() || round > h.state.config.Fence.Horizon() {
+		return false
+	}
+
+	// The fence covers a slot only if no honest commit there is below its stamp.
+	if round < h.getMinRound() && round != h.Pool.GetCommitRound() {
 		return false
 	}
 
@@ -137,10 +151,10 @@ func (h *Height) GetDecidedBlock() *pool.Block {
 	return h.Pool.GetBlock(decision.BlockHash)
 }
 
-// GetReveal is the only way in which a report leaves this package, other than the log. It returns nil until the
-// seal is final, which fixes every commit that can count, and nil if the seal is known to omit the own commit.
+// GetReveal is the only way in which a report leaves this package, other than the log. It returns nil until this seal and all
+// earlier ones are final, which fixes every commit that could copy it, and nil if the seal is known to omit the own commit.
 func (h *Height) GetReveal() []byte {
-	if h.Agreement.Decision() == nil {
+	if !h.AreSealsFinal() {
 		return nil
 	}
 
@@ -150,6 +164,13 @@ func (h *Height) GetReveal() []byte {
 		return nil
 	}
 	return h.ownCommit.GetReveal()
+}
+
+// AreSealsFinal reports whether this seal height and all earlier ones are decided.
+func (h *Height) AreSealsFinal() bool {
+	return h.Agreement.Decision() != nil && !slices.ContainsFunc(h.state.slots, func(other *Height) bool {
+		return other.number < h.number && other.Agreement.Decision() == nil
+	})
 }
 
 func (h *Height) isOwnCommitSealed(sealBlock *pool.Block) bool {

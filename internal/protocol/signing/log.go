@@ -10,7 +10,8 @@ import (
 // promises are the content of the log's start record.
 type promises struct {
 	publicKey chain.MemberKey
-	// The other records belong to the instance with this seal height, stamp and incarnation, after the header of parentHash.
+	// The other records belong to the slots from this seal height on, in this incarnation, after the header of parentHash.
+	// stamp is the lowest round that can follow that header.
 	height, stamp, incarnation uint64
 	parentHash                 chain.Hash
 	isClosed                   bool
@@ -21,7 +22,7 @@ type promises struct {
 	lostThrough          uint64
 }
 
-// log is this process's view of the write-ahead log, which holds the promises and the round in progress.
+// log is this process's view of the write-ahead log, which holds the promises and the slots in progress.
 type log struct {
 	promises
 	// ballot is the highest one that this member has voted for in a restart, or in format 1. It may be nil.
@@ -33,6 +34,8 @@ type log struct {
 	// unwritten records are synced before this step's messages are sent. With isReplaced, the whole log is.
 	unwritten  []*wire.Record
 	isReplaced bool
+	// isScopeUnwritten means that the records on disk have another incarnation or committee, or are none.
+	isScopeUnwritten bool
 	// preceding records were dropped before they were written.
 	preceding []*wire.Record
 }
@@ -106,17 +109,24 @@ func (l *log) appendRecord(record *wire.Record) {
 // deferRecord has record synced with the next one that is appended.
 func (l *log) deferRecord(record *wire.Record) { l.deferred = append(l.deferred, record) }
 
-// startInstance drops the records of the previous instance. The driver stores the round of tip first.
+// startInstance drops the records of the slots up to tip, and those of another incarnation or committee.
+// The driver stores the round of tip first.
 func (l *log) startInstance(tip *chain.Tip) {
+	isSameScope := l.incarnation == tip.Incarnation && l.restartCommitteeHash == tip.Committee.Hash()
+	isDropped := func(record *wire.Record) bool {
+		return !isSameScope || record.GetHeight() < tip.SealHeight() || record.GetStart() != nil || record.GetBallot() != nil
+	}
 	for _, record := range l.unwritten {
 		// A start record may name a round that is not stored yet.
-		if record.GetStart() == nil && !l.isReplaced {
+		if isDropped(record) && record.GetStart() == nil && !l.isScopeUnwritten {
 			l.preceding = append(l.preceding, record)
 		}
 	}
 	l.height, l.stamp, l.incarnation, l.parentHash = tip.SealHeight(), tip.MinRound(), tip.Incarnation, tip.Header.Hash()
-	l.isClosed, l.isReplaced = false, true
-	l.records, l.deferred, l.unwritten = nil, nil, nil
+	l.isClosed, l.isReplaced, l.isScopeUnwritten = false, true, l.isScopeUnwritten || !isSameScope
+	for _, records := range []*[]*wire.Record{&l.records, &l.deferred, &l.unwritten} {
+		*records = slices.DeleteFunc(*records, isDropped)
+	}
 }
 
 // Writes are the changes of one step to the write-ahead log.
@@ -138,6 +148,6 @@ func (s *State) TakeWrites() Writes {
 			writes.Records = append(writes.Records, l.newBallotRecord())
 		}
 	}
-	l.preceding, l.unwritten, l.isReplaced = nil, nil, false
+	l.preceding, l.unwritten, l.isReplaced, l.isScopeUnwritten = nil, nil, false, false
 	return writes
 }

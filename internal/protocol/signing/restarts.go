@@ -16,7 +16,7 @@ func (s *State) dropExpiredPromises() {
 	l := &s.log
 	l.restartDecision = nil
 	// A loss that a fast clock has dated would otherwise count against every later start.
-	if min(l.lostThrough, s.config.Fence.Limit()) < l.stamp {
+	if min(l.lostThrough, s.config.Fence.Limit()) < s.stamp {
 		l.lostThrough = 0
 	}
 	if committeeHash := s.tip.Committee.Hash(); l.restartCommitteeHash != committeeHash {
@@ -50,7 +50,7 @@ func (s *State) GetTipBallot() *restart.Ballot {
 // ListBallots returns the ballots that this node can prove without a restart in progress.
 // The highest is at least as high as any that it has voted for, unless mayLackBallot.
 func (s *State) ListBallots() []*restart.Ballot {
-	ballots := append(s.current.listBallots(), s.GetTipBallot())
+	ballots := append(s.getFirstHeight().listBallots(), s.GetTipBallot())
 	if s.loggedBallot != nil {
 		ballots = append(ballots, s.loggedBallot)
 	}

@@ -16,7 +16,7 @@ func (f *fixture) decideRestart(incarnation uint64) {
 	f.builder.Tip = f.tip
 	base := *f.stored[f.tip.Header.Height]
 	base.Certificate = f.builder.Restart(incarnation)
-	f.Height = f.state.EnterSealHeight(f.builder.Tip, restart.NewBaseBallot(&base), chain.NewBitmap(memberCount), f)
+	f.Height = enterSealHeight(f.state, f.builder.Tip, restart.NewBaseBallot(&base), f)
 }
 
 // finalizeInRestart enters a restart, and casts finalize for the tip.
@@ -161,13 +161,13 @@ func TestOnlyTheLogHoldsARestartOnACertifiedBase(t *testing.T) {
 	config := f.state.config
 	config.Records = f.disk
 	state := NewState(config, stored)
-	state.EnterSealHeight(stored, nil, chain.NewBitmap(memberCount), f)
+	enterSealHeight(state, stored, nil, f)
 	require.Equal(t, RefusalBehindLog, state.GetRefusal(), "in the earlier incarnation")
 	require.Zero(t, state.GetTipBallot().Incarnation)
 
 	require.Zero(t, state.FindLoggedIncarnation(stored.Genesis.Header()))
 	stored.Incarnation = state.FindLoggedIncarnation(stored.Header)
-	state.EnterSealHeight(stored, nil, chain.NewBitmap(memberCount), f)
+	enterSealHeight(state, stored, nil, f)
 	require.Equal(t, NoRefusal, state.GetRefusal())
 	require.Equal(t, restart.Rank{Incarnation: 3, Level: restart.LevelDecided}, state.GetTipBallot().Rank)
 }

@@ -6,10 +6,8 @@ package signing
 
 import (
 	"bytes"
-	"cmp"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/protocol/pool"
 	"github.com/pico-markets/oracle/internal/protocol/restart"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -40,9 +38,12 @@ type State struct {
 	self int
 	// isBehindLog means that the log belongs to a later instance than that after the tip, or to another branch.
 	isBehindLog bool
-	// current is the only height that may sign.
-	current *Height
-	// highestRound is the highest round of the tip, and of a block of its instance that is sealed or has an own vote.
+	// slots holds the seal heights of the window, from that after the tip. Only they and their price heights may sign.
+	slots []*Height
+	// recentHeaders ends with the tip's. stamp is that of the first slot.
+	recentHeaders []*chain.Header
+	stamp         uint64
+	// highestRound is the highest round of the tip, and of a block of the window that is sealed or has an own vote.
 	highestRound uint64
 
 	// loggedBallot is that of the log, or nil if there is none or it does not link to the stored chain.
@@ -57,13 +58,13 @@ type State struct {
 	acceptedCommitteeHash chain.Hash
 }
 
-// NewState loads the log of a node whose stored rounds end at tip. It needs EnterSealHeight before any other call
+// NewState loads the log of a node whose stored rounds end at tip. It needs SetTip and OpenSlot before any other call
 // but FindLoggedIncarnation.
 func NewState(config Config, tip chain.Tip) *State {
 	records := config.Records
 	config.Records = nil
 	s := &State{config: config, tip: tip}
-	s.log.publicKey, s.log.isReplaced = config.Signer.PublicKey(), true
+	s.log.publicKey, s.log.isReplaced, s.log.isScopeUnwritten = config.Signer.PublicKey(), true, true
 
 	start := findStart(records).GetStart()
 	switch key := start.GetPublicKey(); {
@@ -83,52 +84,4 @@ func (s *State) FindLoggedIncarnation(parent *chain.Header) uint64 {
 		return 0
 	}
 	return s.log.incarnation
-}
-
-// EnterSealHeight starts the round that follows tip, drops the log of earlier instances, and replays that of this height.
-// decision is that of the restart on tip, or nil if there is none or it was passed before.
-// offenders is shared by the heights of one committee; see consensus.Config.
-func (s *State) EnterSealHeight(tip chain.Tip, decision *restart.Ballot, offenders chain.Bitmap, effects Effects) *Height {
-	s.tip = tip
-	s.self = tip.Committee.FindMember(s.log.publicKey)
-	s.highestRound = tip.Header.Round
-	if cmp.Or(cmp.Compare(tip.MinRound(), s.log.stamp), cmp.Compare(tip.Incarnation, s.log.incarnation)) > 0 {
-		s.log.startInstance(&tip)
-		s.dropExpiredPromises()
-	}
-	s.isBehindLog = s.log.parentHash != tip.Header.Hash() || s.log.incarnation != tip.Incarnation
-	if decision != nil && !s.isBehindLog {
-		s.log.restartDecision = decision.ProveHeader()
-	}
-	s.loadBallot()
-
-	number := tip.SealHeight()
-	commits := pool.NewCommitPool(tip, s.config.Verifier, func(first, second *chain.Commit) {
-		effects.ReportEvidence(&chain.Evidence{
-			FormatVersion: chain.FormatVersion,
-			Incarnation:   tip.Incarnation,
-			CommitteeHash: tip.Committee.Hash(),
-			Height:        number,
-			Member:        first.Member,
-			Commits:       []chain.Commit{*first, *second},
-		})
-	})
-
-	h := s.newHeight(number, commits, offenders, effects)
-	h.replayLog()
-	return h
-}
-
-// EnterPriceHeight follows parent, a seal height whose GetDecidedBlock is not nil, and replays the log of the new height.
-func (s *State) EnterPriceHeight(parent *Height, effects Effects) *Height {
-	// The records of the price height can be replayed only on top of this seal, which no peer may hold after a power loss.
-	sealBlock := parent.GetDecidedBlock()
-	parent.logBlock(sealBlock)
-	s.highestRound = max(s.highestRound, sealBlock.Seal.Round)
-
-	h := s.newHeight(parent.number+1, pool.NewRevealPool(s.tip, sealBlock.Seal), parent.offenders, effects)
-	h.round, h.sealFinalization = sealBlock.Seal.Round, parent.Agreement.Decision().Message
-	h.addOwnEntry(parent.GetReveal())
-	h.replayLog()
-	return h
 }

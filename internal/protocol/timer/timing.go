@@ -1,6 +1,10 @@
 package timer
 
-import "time"
+import (
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
 
 const (
 	// minRoundTrip is a usual one between continents. Nearby faulty members lower the
@@ -83,22 +87,23 @@ type Timing struct {
 	// Retransmission is how long a height may make no progress before its state is requested again.
 	Retransmission time.Duration
 
-	period time.Duration
+	// deadline is the time that a round has: the period, and at least chain.MinDeadline.
+	deadline time.Duration
 }
 
 // NewTiming derives the intervals from the round trip within which a quorum answers.
 func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
-	members := time.Duration(memberCount)
-	// Only a local network can run at a period below 4 * minRoundTrip.
+	members, deadline := time.Duration(memberCount), max(period, chain.MinDeadline)
+	// Only a local network can run at a period below 2 * minRoundTrip.
 	margin := baseMargin + marginPerMember*members
-	unit := min(max(roundTrip, min(minRoundTrip, period/4)), maxRoundTrip) + margin
+	unit := min(max(roundTrip, min(minRoundTrip, period/2)), maxRoundTrip) + margin
 	return Timing{
 		Unit:            unit,
 		Lead:            GetLead(period, memberCount),
-		CatchUp:         min(12*unit, period/8),
-		HandoverCatchUp: min(12*unit, period/2),
-		MaxCatchUp:      period / 2,
-		LateRound:       min(8*unit, period/2),
+		CatchUp:         min(12*unit, deadline/8),
+		HandoverCatchUp: min(12*unit, deadline/2),
+		MaxCatchUp:      deadline / 2,
+		LateRound:       min(8*unit, deadline/2),
 		Grace:           unit,
 		MaxGrace:        max(unit, longestRoundTrip+margin),
 		Margin:          margin,
@@ -106,19 +111,19 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 		FastPathMargin:  max(leadPerMember*members-unit, 0),
 		Announcement:    11 * unit / 16,
 		Union:           9 * unit / 8,
-		Cutoff:          max(5*period/12, 4*unit),
-		MinCutoff:       max(period/4+unit, 4*unit),
+		Cutoff:          max(5*deadline/12, 4*unit),
+		MinCutoff:       max(deadline/4+unit, 4*unit),
 		Overdue:         unit / 2,
 		Idle:            unit / 8,
 		Retransmission:  max(time.Second, 4*unit),
-		period:          period,
+		deadline:        deadline,
 	}
 }
 
 // GetCutoff returns Cutoff, shortened if it and sealWait exceed the half period that a slow clock leaves, plus one unit.
 // sealWait is at most a quarter period.
 func (t Timing) GetCutoff(sealWait time.Duration) time.Duration {
-	return min(t.Cutoff, t.MinCutoff+t.period/4-sealWait)
+	return min(t.Cutoff, t.MinCutoff+t.deadline/4-sealWait)
 }
 
 // GetRevealTransferTime returns how much longer than Margin every member needs to exchange its reveal with every other.
@@ -129,13 +134,13 @@ func (t Timing) GetRevealTransferTime(memberCount, pairCount int) time.Duration 
 
 // GetWithheldTransferTime returns how long the voters may need to fetch the reveals that faulty members sent to one member each.
 func (t Timing) GetWithheldTransferTime(memberCount, pairCount int) time.Duration {
-	return min(withheldTransferCount*t.GetRevealTransferTime(memberCount, pairCount), t.period/4)
+	return min(withheldTransferCount*t.GetRevealTransferTime(memberCount, pairCount), t.deadline/4)
 }
 
 // GetMaxPairGrace bounds a height's further wait for entries that a minority of the pairs needs. The waits of both heights and
 // the slowest round under attack fit in the half period that a slow clock leaves, so it is zero for short periods and large rounds.
 func (t Timing) GetMaxPairGrace(memberCount, pairCount int) time.Duration {
-	return min(max(t.period/2-t.GetSlowestRound(memberCount, pairCount), 0)/2, t.period/10)
+	return min(max(t.deadline/2-t.GetSlowestRound(memberCount, pairCount), 0)/2, t.deadline/10)
 }
 
 // GetSlowestRound returns a time that is longer than any round under attack.

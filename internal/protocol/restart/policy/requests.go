@@ -23,6 +23,8 @@ const (
 type Situation struct {
 	Members *peers.Members
 	Tip     *chain.Tip
+	// Stamp is that of the slot after Tip.
+	Stamp uint64
 	// Own is this member's status.
 	Own *wire.SigningStatus
 }
@@ -57,7 +59,7 @@ func (s Situation) isFenced(member int, status *wire.SigningStatus) bool {
 	case member == s.Members.Self || p.Incarnation == s.Tip.Incarnation && p.Status.GetTipRound() == s.Tip.Header.Round:
 		return status.GetIsFenced()
 	default:
-		return status.GetFence() >= s.Tip.MinRound() || status.GetEnteredRestart() > max(s.Tip.Incarnation, s.Tip.Header.Round)
+		return status.GetFence() >= s.Stamp || status.GetEnteredRestart() > max(s.Tip.Incarnation, s.Tip.Header.Round)
 	}
 }
 
@@ -237,8 +239,8 @@ func (r *Requester) hasTimedOut(s Situation, clock Clock, fenced chain.Bitmap) b
 	for member := range waiting.All() {
 		shift = min(shift, r.timeoutCounts[member])
 	}
-	// A seal can wait a quarter period for the commits of slow members.
-	timeoutAt := r.stalledSince + m.GetStallTimeout()<<shift + s.Tip.Genesis.Period()/4
+	// A seal can wait a quarter of the deadline for the commits of slow members.
+	timeoutAt := r.stalledSince + m.GetStallTimeout()<<shift + s.Tip.Genesis.Deadline()/4
 	m.Clock.ScheduleAt(timeoutAt)
 	if !m.Clock.HasReached(timeoutAt) {
 		return false
