@@ -211,7 +211,9 @@ func (b *builder) buildBlockHash(entries [][]byte) []byte {
 				reveals = append(reveals, reveal)
 			}
 		}
-		b.known.builtHash = b.tip.BuildRound(seal, reveals).Header.Hash()
+		if b.tip.HasHistory() {
+			b.known.builtHash = b.tip.BuildRound(seal, reveals).Header.Hash()
+		}
 	}
 	return encodeHash(b.known.builtHash)
 }

@@ -114,7 +114,8 @@ func (m *machine) trackOutput(output *replica.Output) {
 
 func (m *machine) trackRecords(records []*wire.Record) {
 	for _, record := range records {
-		if start := record.GetStart(); start != nil && start.Incarnation != m.current.tip.Incarnation {
+		tip := &m.current.tip
+		if start := record.GetStart(); start != nil && (start.Incarnation != tip.Incarnation || record.Height > tip.SealHeight()) {
 			return
 		}
 		r := m.findRound(record.Height)

@@ -19,6 +19,10 @@ const (
 	OrdinaryBandwidthMbit = 100
 	// Faulty members may leave maxCrowdedOutCount of any crowdedOutWindow rounds without a price, by excluding a slow honest member.
 	maxCrowdedOutCount, crowdedOutWindow = 2, 120
+	// maxRestartDelay covers three stall timeouts: before the request, before entering, and for a claimed ballot.
+	maxRestartDelay = 17 * time.Second
+	// maxStableWait adds the horizon of a lost log.
+	maxStableWait = 90 * time.Second
 	// progressTimeout bounds the wait for one new round under LivenessProgress.
 	progressTimeout = 10 * time.Minute
 )
@@ -37,9 +41,12 @@ func (s *simulation) waitForStability() {
 	}
 	firstRound := s.findRoundAfterDeadline(fastestClock)
 	if len(s.config.Faults) == 0 {
-		firstRound = s.getFirstCommonRound()
+		firstRound = 1
 	}
-	firstRound = max(firstRound, s.resumeRound+1)
+	firstRound = max(firstRound, s.getFirstCommonRound())
+	if s.resumeRound != 0 {
+		firstRound = max(firstRound, s.resumeRound+uint64(s.genesis.WindowSize()))
+	}
 	lastRound := max(s.config.Rounds, firstRound+deadlineRoundCount-1)
 	// Members that have lost votes must not help out, so the network may wait for its operators.
 	mayWait := !s.isDataLossAccepted && slices.ContainsFunc(s.nodes, s.isStillSittingOut) &&
@@ -65,9 +72,17 @@ func (s *simulation) findRoundAfterDeadline(at time.Duration) uint64 {
 	return uint64((at+s.config.getDeadline())/s.config.Period) + 1
 }
 
-// getFirstCommonRound leaves out the rounds that the fastest clocks have passed at the start, if rounds overlap.
+// mayAwaitRestart reports whether round overlaps others, and faulty members may still be delaying a restart that the launch
+// or a time beyond the budget has made necessary. At longer periods those waits fit in the period that recovery has.
+func (s *simulation) mayAwaitRestart(round uint64) bool {
+	firstRound := max(s.beyondBudgetRound, s.resumeRound+uint64(s.genesis.WindowSize()), s.getFirstCommonRound())
+	return s.config.Deadline != 0 && s.hasByzantineNodes() && s.wasDueRoundFenced &&
+		round <= firstRound+uint64(maxRestartDelay/s.config.Period)
+}
+
+// getFirstCommonRound treats the launch like the end of a fault, if rounds overlap: it takes about a period to connect.
 func (s *simulation) getFirstCommonRound() uint64 {
-	if s.config.Deadline == 0 || s.config.MaxClockOffset < s.config.Period/2 {
+	if s.config.Deadline == 0 {
 		return 1
 	}
 	return s.findRoundAfterDeadline(s.config.MaxClockOffset)
@@ -152,7 +167,12 @@ func (s *simulation) findDeadline(round uint64, nodes []*node) time.Duration {
 // scheduleDeadline checks the rounds from round to lastRound, and then ends the run.
 func (s *simulation) scheduleDeadline(round, lastRound uint64) {
 	s.schedule(s.findDeadline(round, s.listHealthyNodes(isAnyNode)), func() {
-		s.checkDeadline(round, s.listHealthyNodes(isAnyNode))
+		// A lasting fault can keep beyondBudgetRound rising.
+		if s.mayAwaitRestart(round) && s.config.GetSampleTime(round) < s.result.StableAt+maxStableWait {
+			lastRound++
+		} else {
+			s.checkDeadline(round, s.listHealthyNodes(isAnyNode))
+		}
 		s.isOver = round == lastRound
 		if !s.isOver {
 			s.scheduleDeadline(round+1, lastRound)
@@ -177,7 +197,7 @@ func (s *simulation) monitorRound(round uint64) {
 		})
 		if !isWithinBudget || s.fastestClock > 0 && round < s.findRoundAfterDeadline(s.fastestClock) {
 			s.beyondBudgetRound = round
-		} else {
+		} else if !s.mayAwaitRestart(round) {
 			s.checkDeadline(round, s.listHealthyNodes(isTimely))
 		}
 		s.monitorRound(round + 1)

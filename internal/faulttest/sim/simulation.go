@@ -45,6 +45,8 @@ type simulation struct {
 	maxClockLead time.Duration
 	// beyondBudgetRound is the latest round that had no undisturbed quorum, or 0.
 	beyondBudgetRound uint64
+	// wasDueRoundFenced means that an honest member has ticked a round while it was fenced.
+	wasDueRoundFenced bool
 	// crowdedOutRounds are the recent rounds whose no_price a slow honest member has excused.
 	crowdedOutRounds []uint64
 	partitions       []*activePartition
@@ -182,7 +184,11 @@ func (s *simulation) runEvents() {
 	s.schedule(workWindow, func() { s.checkWork(1) })
 	// What Intercept does to the links is unknown, so such a run is checked only after its faults.
 	if s.config.Liveness == LivenessDeadlines && s.config.Intercept == nil {
-		s.monitorRound(s.getFirstCommonRound())
+		if first := s.getFirstCommonRound(); first == 1 {
+			s.monitorRound(first)
+		} else {
+			s.schedule(0, func() { s.monitorRound(first) })
+		}
 	}
 	if s.config.Adversary != nil {
 		s.config.Adversary.Start(&Control{s: s})
