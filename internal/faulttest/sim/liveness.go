@@ -48,9 +48,7 @@ func (s *simulation) waitForStability() {
 		firstRound = max(firstRound, s.resumeRound+uint64(s.genesis.WindowSize()))
 	}
 	lastRound := max(s.config.Rounds, firstRound+deadlineRoundCount-1)
-	// Members that have lost votes must not help out, so the network may wait for its operators.
-	mayWait := !s.isDataLossAccepted && slices.ContainsFunc(s.nodes, s.isStillSittingOut) &&
-		!s.isWithinBudget(func(n *node) bool { return n.isByzantine || s.isStoppedForever(n.id) || s.isStillSittingOut(n) })
+	mayWait := !s.isDataLossAccepted && s.needsLostMembers()
 	switch {
 	case s.config.Liveness == LivenessNone:
 		s.schedule(s.config.GetSampleTime(s.config.Rounds)+s.config.getDeadline(), func() { s.isOver = true })
@@ -65,6 +63,12 @@ func (s *simulation) waitForStability() {
 		round := max(s.config.Rounds, firstRound)
 		s.waitForRound(round, s.config.GetSampleTime(round)+progressTimeout)
 	}
+}
+
+// needsLostMembers reports whether a quorum needs members that have lost votes. They must not help out, so it may wait for operators.
+func (s *simulation) needsLostMembers() bool {
+	return slices.ContainsFunc(s.nodes, s.isStillSittingOut) &&
+		!s.isWithinBudget(func(n *node) bool { return n.isByzantine || s.isStoppedForever(n.id) || s.isStillSittingOut(n) })
 }
 
 // findRoundAfterDeadline returns the first round that is sampled a whole deadline after at.
@@ -167,10 +171,13 @@ func (s *simulation) findDeadline(round uint64, nodes []*node) time.Duration {
 // scheduleDeadline checks the rounds from round to lastRound, and then ends the run.
 func (s *simulation) scheduleDeadline(round, lastRound uint64) {
 	s.schedule(s.findDeadline(round, s.listHealthyNodes(isAnyNode)), func() {
+		switch {
+		// Overlapping rounds can reach a handover before they pass a loss, whose acceptance names the earlier committee.
+		case s.config.Deadline != 0 && len(s.committees) > 1 && s.needsLostMembers():
 		// A lasting fault can keep beyondBudgetRound rising.
-		if s.mayAwaitRestart(round) && s.config.GetSampleTime(round) < s.result.StableAt+maxStableWait {
+		case s.mayAwaitRestart(round) && s.config.GetSampleTime(round) < s.result.StableAt+maxStableWait:
 			lastRound++
-		} else {
+		default:
 			s.checkDeadline(round, s.listHealthyNodes(isAnyNode))
 		}
 		s.isOver = round == lastRound
@@ -193,7 +200,9 @@ func (s *simulation) monitorRound(round uint64) {
 			}
 		}
 		isWithinBudget := s.isWithinBudget(func(n *node) bool {
-			return n.isByzantine || !isTimely(n) || n.satOutAt > max(0, start-s.config.Period)
+			// With slow clocks, a loss can pass before the first deadline of overlapping rounds.
+			isLossRecent := s.config.Deadline != 0 && n.lostRound != 0 && n.isSittingOut(round-min(round, uint64(s.genesis.WindowSize())))
+			return n.isByzantine || !isTimely(n) || isLossRecent || n.satOutAt > max(0, start-s.config.Period)
 		})
 		if !isWithinBudget || s.fastestClock > 0 && round < s.findRoundAfterDeadline(s.fastestClock) {
 			s.beyondBudgetRound = round

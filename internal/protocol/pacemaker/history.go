@@ -17,6 +17,8 @@ type History struct {
 	// wasLed means that the previous height needed a leader. ledRounds counts the rounds in which both did.
 	wasLed    bool
 	ledRounds leakyBucket
+	// wasPriceLed is wasLed of the previous price height.
+	wasPriceLed bool
 }
 
 // skipsUnion reports whether unionView has failed so often that members leave it without a vote.
@@ -25,6 +27,10 @@ func (h History) skipsUnion() bool { return h.ledRounds > maxLedRoundSurplus }
 // GetNextHistory returns the History of the next height, at the moment when this one is decided in decidedView.
 func (p *Pacemaker) GetNextHistory(decidedView uint32) History {
 	next := History{incumbents: p.chooseIncumbents(decidedView), wasLed: p.wasLed(decidedView), ledRounds: p.History.ledRounds}
+	next.wasPriceLed = next.wasLed
+	if wire.IsSealHeight(p.Height) {
+		next.wasPriceLed = p.History.wasPriceLed
+	}
 	switch {
 	case p.Height%skipWindow == 0:
 		next.ledRounds = 0
@@ -39,9 +45,15 @@ func (p *Pacemaker) wasLed(decidedView uint32) bool {
 	return decidedView >= FirstLedView || p.firstLedAt != 0 && p.Members.Clock.HasReached(p.firstLedAt+p.Members.Timing.Overdue)
 }
 
+// NeedsLeader reports whether a price height that needed a leader has delayed this one, which then goes to its leader at once.
+// Price heights are sequential, so under attack each must take less than a period.
+func (p *Pacemaker) NeedsLeader() bool { return p.HasBacklog && p.History.wasPriceLed }
+
+func (p *Pacemaker) skipsUnion() bool { return p.History.skipsUnion() || p.NeedsLeader() }
+
 // isUnionSkipped reports whether to nullify unionView now. The nomination travels with that vote, so it waits for the first candidate.
 func (p *Pacemaker) isUnionSkipped() bool {
-	return p.History.skipsUnion() && p.hasAnnounced(p.listCandidates(FirstLedView)[0])
+	return p.skipsUnion() && p.hasAnnounced(p.listCandidates(FirstLedView)[0])
 }
 
 // toleratedFailureCount failures in a row do not fill a leakyBucket.

@@ -41,7 +41,7 @@ func (b *Block) GetTranscript() *chain.Transcript {
 
 // FindTranscript returns the inputs of a certified round, or nil unless the pool holds its seal and counted reveals.
 func (p *Pool) FindTranscript(header *chain.Header) *chain.Transcript {
-	if p.IsSeal() || p.seal.Hash() != header.SealHash || !p.Members.Contains(header.Counted) {
+	if p.IsSeal() || !p.tip.HasHistory() || p.seal.Hash() != header.SealHash || !p.Members.Contains(header.Counted) {
 		return nil
 	}
 	transcript := &chain.Transcript{Seal: p.seal}

@@ -97,12 +97,14 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 	// Only a local network can run at a period below 2 * minRoundTrip.
 	margin := baseMargin + marginPerMember*members
 	unit := min(max(roundTrip, min(minRoundTrip, period/2)), maxRoundTrip) + margin
+	// The round after a handover starts late if rounds overlap, so it has less than its deadline.
+	maxCatchUp := max(period/2, deadline/4)
 	return Timing{
 		Unit:            unit,
 		Lead:            GetLead(period, memberCount),
 		CatchUp:         min(12*unit, deadline/8),
-		HandoverCatchUp: min(12*unit, deadline/2),
-		MaxCatchUp:      deadline / 2,
+		HandoverCatchUp: min(12*unit, maxCatchUp),
+		MaxCatchUp:      maxCatchUp,
 		LateRound:       min(8*unit, deadline/2),
 		Grace:           unit,
 		MaxGrace:        max(unit, longestRoundTrip+margin),
