@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,6 +50,15 @@ func TestMemberLeavesAnEarlierRestartThatDroppedTheBaseOfItsOwn(t *testing.T) {
 	require.Len(t, result.Restarts, 2, "the workload has changed: find another seed")
 	require.Less(t, result.Restarts[0].BaseRound, result.Restarts[1].BaseRound)
 	require.Greater(t, result.TruncationCount, 3)
+}
+
+func TestFixedSeedsWithOverlappingRounds(t *testing.T) {
+	for _, period := range []time.Duration{500 * time.Millisecond, time.Second} {
+		totals := runSweep(t, Sweep{SeedCount: 300, Period: period})
+		for _, name := range []string{"rounds with a handover", "restarts", "checks of a deadline", "seeds with Byzantine nodes"} {
+			require.Greater(t, totals[name], 20, name)
+		}
+	}
 }
 
 func TestFixedSeedsWithLargerCommittees(t *testing.T) {

@@ -158,7 +158,7 @@ func (p *Pacer) recordPulse(round uint64, wall time.Time) {
 
 	// The first ticks of the next round can complete the pulse of an old one. Waiting for the other ticks keeps the commits
 	// from splitting between the two. Faulty ticks can make echoAt seconds old, and honest ones at most one delay.
-	isOld := p.getRoundAt(wall.Add(p.genesis.Period()/2)) > round
+	isOld := p.getRoundAt(wall.Add((p.genesis.Period()-p.getSlack())/2)) > round
 	if isOld {
 		p.usesWholeLead = true
 		p.echoAt = max(p.echoAt, p.pulseAt-p.members.Timing.Unit/2)

@@ -13,21 +13,27 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
+// testPeriod is the shortest one at which rounds do not overlap.
+const testPeriod = chain.MinDeadline
+
 func newMembers(tip chain.Tip) *peers.Members {
 	table := peers.NewTable(&timer.Clock{Now: time.Second}, func(string) {})
 	return table.NewMembers(tip.Committee, tip.Committee.Members[0].PublicKey, tip.Genesis.Period())
 }
 
 // newTestPacer returns the pacer of member 0 of 6, whose round r has the sample time getWall(r).
-func newTestPacer() *Pacer {
+func newTestPacer() *Pacer { return newPacerWithPeriod(testPeriod) }
+
+// newPacerWithPeriod allows clocks to be 15 periods off.
+func newPacerWithPeriod(period time.Duration) *Pacer {
 	tip := chaintest.NewBuilder(6, 1, 1000).Tip
-	tip.Genesis.MaxClockSkewMs = 15_000
+	tip.Genesis.PeriodMs, tip.Genesis.MaxClockSkewMs = period.Milliseconds(), 15*period.Milliseconds()
 	pacer := NewPacer(tip.Genesis)
 	pacer.SetMembers(newMembers(tip), 0)
 	return pacer
 }
 
-func getWall(round int64) time.Time { return time.UnixMilli(1000 + 1000*round) }
+func getWall(round int64) time.Time { return time.UnixMilli(1000 + testPeriod.Milliseconds()*round) }
 
 func deliverTicks(pacer *Pacer, wall time.Time, round uint64, members ...int) {
 	for _, member := range members {
@@ -92,7 +98,7 @@ func TestMemberTicksTheRoundOfItsClockOnceItIsReady(t *testing.T) {
 func TestOldPulseIsNotSampledAtOnceAfterAnEarlierEcho(t *testing.T) {
 	pacer := newTestPacer()
 	clock, timing := pacer.members.Clock, pacer.members.Timing
-	wall := getWall(1).Add(600 * time.Millisecond)
+	wall := getWall(1).Add(testPeriod * 7 / 10)
 	deliverTicks(pacer, wall, 1, 1, 2, 3)
 	clock.Now += time.Minute
 	deliverTicks(pacer, wall, 1, 4)
@@ -113,7 +119,7 @@ func TestPulseExpiresAfterAPeriodWithoutTheOwnCommit(t *testing.T) {
 	deliverTicks(pacer, getWall(2), 2, 1, 2, 3, 4)
 	require.True(t, pacer.HasPulsed(Progress{ParentRound: 1}))
 
-	pacer.members.Clock.Now += time.Second
+	pacer.members.Clock.Now += testPeriod
 	require.False(t, pacer.HasPulsed(Progress{ParentRound: 1}))
 	require.True(t, pacer.HasPulsed(Progress{ParentRound: 1, HasCommitted: true}))
 	require.True(t, pacer.HasPulsed(Progress{ParentRound: 1, CommitRound: 2}), "the quorum may need this member's commit")
@@ -122,7 +128,7 @@ func TestPulseExpiresAfterAPeriodWithoutTheOwnCommit(t *testing.T) {
 }
 
 func TestRoundThatWouldMissItsDeadlineIsSkippedOnlyAfterAnOutage(t *testing.T) {
-	lateWall := getWall(5).Add(600 * time.Millisecond)
+	lateWall := getWall(5).Add(testPeriod * 7 / 10)
 	for name, test := range map[string]struct {
 		progress     Progress
 		expectedTick uint64
@@ -189,7 +195,7 @@ func TestPulseOfARetiredCommitteeEndsWithItsTerm(t *testing.T) {
 
 // A member that has just restarted sees the pulse of round 4 late, while it has expired at the others.
 func TestPulseFromAnOutageExpiresWithTheParentIfItsRoundIsSkipped(t *testing.T) {
-	for publishedAfter, isUsable := range map[time.Duration]bool{300 * time.Millisecond: true, 1200 * time.Millisecond: false} {
+	for publishedAfter, isUsable := range map[time.Duration]bool{testPeriod * 3 / 10: true, testPeriod * 12 / 10: false} {
 		pacer := newTestPacer()
 		wall := getWall(4).Add(publishedAfter)
 		for _, peer := range pacer.members.Peers[1:] {
@@ -207,7 +213,7 @@ func TestPulseFromAnOutageExpiresWithTheParentIfItsRoundIsSkipped(t *testing.T) 
 	}
 }
 
-// Each parent is published 600 ms after its deadline, and no peer joins the skip.
+// Each parent is published 70% of a period after its deadline, and no peer joins the skip.
 func TestBacklogSkipIsTriedOnceAndOnlyIfTheClocksAgree(t *testing.T) {
 	for peerClockOffset, expectedTicks := range map[time.Duration][]uint64{0: {2, 2, 4, 5}, 300 * time.Millisecond: {2, 3, 4, 5}} {
 		pacer := newTestPacer()
@@ -216,8 +222,8 @@ func TestBacklogSkipIsTriedOnceAndOnlyIfTheClocksAgree(t *testing.T) {
 		}
 		var ticks []uint64
 		for parentRound := int64(1); parentRound <= 4; parentRound++ {
-			pacer.members.Clock.Now += time.Second
-			pacer.Advance(getWall(parentRound+1).Add(600*time.Millisecond), Progress{ParentRound: uint64(parentRound)})
+			pacer.members.Clock.Now += testPeriod
+			pacer.Advance(getWall(parentRound+1).Add(testPeriod*7/10), Progress{ParentRound: uint64(parentRound)})
 			ticks = append(ticks, pacer.OwnTick())
 		}
 		require.Equal(t, expectedTicks, ticks, "peer clock offset %v", peerClockOffset)
@@ -251,4 +257,22 @@ func TestDelayedStatusesHideNoLatenessAfterCorrectedClocks(t *testing.T) {
 		pacer.RestartClockReadings()
 	}
 	require.True(t, pacer.IsPastDeadline(101, getWall(150)))
+}
+
+func TestLateRoundIsTickedWhileItCanMeetItsDeadline(t *testing.T) {
+	for lateness, expectedTick := range map[time.Duration]uint64{2600 * time.Millisecond: 5, 2800 * time.Millisecond: 8} {
+		pacer := newPacerWithPeriod(time.Second)
+		pacer.Advance(time.UnixMilli(pacer.genesis.SampleTimeMs(5)).Add(lateness), Progress{ParentRound: 4})
+		require.Equal(t, expectedTick, pacer.OwnTick(), "%v late", lateness)
+	}
+}
+
+func TestSlowClockTicksAnOverlappingRoundSoonAfterThePreviousPulse(t *testing.T) {
+	pacer := newPacerWithPeriod(time.Second)
+	deliverTicks(pacer, getWall(0), 10, 1, 2, 3, 4)
+	for _, expectedTick := range []uint64{10, 10, 11} {
+		pacer.members.Clock.Now += 400 * time.Millisecond
+		pacer.Advance(getWall(0), Progress{ParentRound: 10})
+		require.Equal(t, expectedTick, pacer.OwnTick())
+	}
 }

@@ -91,6 +91,8 @@ func TestLostLogLastsUntilTheChainHasPassedTheTickedRounds(t *testing.T) {
 
 func TestLossStaysInTheLogUntilTheChainHasPassedItsHorizon(t *testing.T) {
 	f := startNode(0, nil, true)
+	// If rounds overlap, the gap delays the stamp by the window.
+	f.tip.Genesis.PeriodMs = chain.MinDeadline.Milliseconds()
 	for _, test := range [][2]uint64{{horizon - 1, horizon}, {horizon, 0}} {
 		f.storeRoundOfNumber(test[0])
 		f.syncLog()

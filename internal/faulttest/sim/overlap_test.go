@@ -1,0 +1,154 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+func setOverlap(config *sim.Config, period time.Duration, roundCount uint64) *sim.Config {
+	config.Period, config.Deadline, config.Rounds = period, chain.MinDeadline, roundCount
+	return config
+}
+
+func newOverlapConfig(memberCount int, period time.Duration, roundCount uint64) *sim.Config {
+	config := sim.NewConfig(memberCount)
+	return setOverlap(&config, period, roundCount)
+}
+
+// requirePricedRounds requires every round from first to last, with prices.
+func requirePricedRounds(t *testing.T, result *sim.Result, first, last uint64) {
+	t.Helper()
+	for round := first; round <= last; round++ {
+		published := result.FindRound(round)
+		require.NotNil(t, published, "round %d", round)
+		require.False(t, published.HasNoPrice(), "round %d", round)
+	}
+}
+
+func TestPeriodBelowTheLatencySkipsNoRound(t *testing.T) {
+	t.Parallel()
+	config := newOverlapConfig(13, 500*time.Millisecond, 40)
+	config.GetDelay = sim.NewUniformDelay(150 * time.Millisecond)
+	result := runAttack(t, config)
+	requirePricedRounds(t, result, 5, config.Rounds)
+	for round := uint64(15); round <= config.Rounds; round++ {
+		require.InDelta(t, 770, (result.FindRound(round).StoredAt[0] - config.GetSampleTime(round)).Milliseconds(), 20, "five delays")
+	}
+}
+
+func TestByzantineThirdSkipsNoRoundAtOneSecond(t *testing.T) {
+	t.Parallel()
+	config := newOverlapConfig(13, time.Second, 60)
+	config.Byzantine, config.Plan = sim.ListNodes(9, 13), byzantine.Plan{Behaviors: byzantine.Behaviors, SkewBps: 500, FloodRate: 2}
+	requirePricedRounds(t, runAttack(t, config), 6, config.Rounds)
+}
+
+func TestHandoverWithRoundsInFlightSkipsNoRound(t *testing.T) {
+	t.Parallel()
+	for _, period := range []time.Duration{500 * time.Millisecond, time.Second} {
+		// The shortest epoch hands over two rounds after the approval, before that is published.
+		for _, epochRounds := range []uint64{1, 10} {
+			config := newOverlapConfig(14, period, 40)
+			config.GetDelay, config.EpochRounds = sim.NewUniformDelay(150*time.Millisecond), epochRounds
+			config.Committees = []sim.Committee{sim.NewCommittee(14, sim.ListNodes(0, 7)), sim.NewCommittee(14, sim.ListNodes(7, 14))}
+			config.Faults = []sim.Fault{{At: 8 * period, Nodes: sim.ListNodes(0, 14), Effect: sim.Approve{Committee: 1}}}
+			result := runAttack(t, config)
+			requirePricedRounds(t, result, 5, config.Rounds)
+			require.Equal(t, result.Committees[1].Hash(), result.FindRound(config.Rounds).Round.Header.CommitteeHash)
+			for index, published := range result.Rounds[1:] {
+				header, wasPending := &published.Round.Header, !result.Rounds[index].Round.Header.PendingCommitteeHash.IsZero()
+				require.False(t, wasPending && header.PendingCommitteeHash.IsZero() && !header.IsHandover(), "round %d drops the change", header.Round)
+			}
+		}
+	}
+}
+
+func TestOutageWithRoundsInFlightEndsWithinTwoSeconds(t *testing.T) {
+	t.Parallel()
+	const startAt, duration = 10250 * time.Millisecond, 12 * time.Second
+	for name, fault := range map[string]sim.Fault{
+		"pause":      {Nodes: sim.ListNodes(0, 6), Effect: sim.Pause{}},
+		"partition":  {Nodes: sim.ListNodes(0, 6), Effect: sim.Partition{}},
+		"power loss": {Nodes: sim.ListNodes(0, 13), Effect: sim.Crash{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := newOverlapConfig(13, 500*time.Millisecond, 70)
+			fault.At, fault.Duration = startAt, duration
+			config.Faults = []sim.Fault{fault}
+			requirePricedRounds(t, runAttack(t, config), uint64((startAt+duration+2*time.Second)/config.Period), config.Rounds)
+		})
+	}
+}
+
+func TestShortOutageSkipsNoRound(t *testing.T) {
+	t.Parallel()
+	config := newOverlapConfig(13, time.Second, 30)
+	config.Faults = []sim.Fault{{At: 10200 * time.Millisecond, Duration: 2 * time.Second, Nodes: sim.ListNodes(0, 6), Effect: sim.Pause{}}}
+	requirePricedRounds(t, runAttack(t, config), 5, config.Rounds)
+}
+
+// The faulty members tick with the one fast clock, and then stop.
+func TestFaultyTicksCannotStopPricesForTheSpreadOfTheClocks(t *testing.T) {
+	t.Parallel()
+	const stopAt = 40 * time.Second
+	config, s := newAttack(7, 2)
+	setOverlap(config, time.Second, 90)
+	config.ClockOffsets = []time.Duration{15 * time.Second, 0, 0, 0, 0, 15 * time.Second, 15 * time.Second}
+	s.isDelivered = func(int, int, *wire.Message) bool { return s.Now() < stopAt }
+	result := runAttack(t, config)
+
+	require.Less(t, result.FindRound(50).SampledAt, stopAt, "the rounds follow the fast clock")
+	for round := uint64(20); round < config.Rounds; round++ {
+		require.Less(t, result.FindRound(round+1).SampledAt-result.FindRound(round).SampledAt, 1500*time.Millisecond, "round %d", round)
+	}
+}
+
+// Member 2 misses the commits for round 10, and commits for a later round in their slot. With a second commit of the faulty
+// member, the seal has that later round, although the next slot has already sealed round 11.
+func TestSealThatPassesTheNextSlotCausesARestart(t *testing.T) {
+	t.Parallel()
+	const attackedHeight, faulty, isolated, releaseAt = 19, 3, 2, 13500 * time.Millisecond
+	restartCount := 0
+	for seed := range uint64(12) {
+		config, s := newAttack(4, 1)
+		setOverlap(config, time.Second, 40).Seed = seed
+		config.Committees[0].Weights, config.EpochRounds = []uint64{17, 17, 33, 33}, 100
+		config.Liveness = sim.LivenessNone
+		config.Intercept = func(packet sim.Packet) time.Duration {
+			isIsolated := packet.To == isolated && packet.SentAt > 9500*time.Millisecond &&
+				(packet.Class != sim.ClassStatus || packet.SentAt < 12500*time.Millisecond)
+			isOtherProposal := packet.Class == sim.ClassProposal && packet.Message.Height == attackedHeight && packet.From != isolated
+			if isOtherProposal || isIsolated && packet.From != faulty && packet.SentAt < releaseAt {
+				return sim.Drop
+			}
+			return 0
+		}
+		s.isDelivered = func(_, to int, message *wire.Message) bool {
+			if to == isolated {
+				return s.Now() < 9500*time.Millisecond || message.GetStatus() != nil && s.Now() > 12500*time.Millisecond
+			}
+			return message.Height != attackedHeight || message.GetStatus() != nil || isCommitOf(faulty, message)
+		}
+		s.observeMessage = func(from int, message *wire.Message) {
+			if from == isolated && message.Height == attackedHeight && isCommitOf(isolated, message) {
+				commit, _ := chain.DecodeCommit(message.GetEntry())
+				second := s.FindTip(attackedHeight).SignCommit(s.GetSigner(faulty), commit.Round, &chain.Reveal{Member: faulty})
+				s.Send(faulty, isolated, newEntryMessage(attackedHeight, second.Encode()))
+			}
+		}
+		result := runAttack(t, config)
+		requirePricedRounds(t, result, 25, config.Rounds)
+		if slices.ContainsFunc(result.Restarts, func(restart sim.RestartResult) bool { return restart.BaseRound > 10 }) {
+			restartCount++
+		}
+	}
+	require.Positive(t, restartCount)
+}
