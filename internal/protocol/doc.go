@@ -22,9 +22,11 @@
 //     block. Each own vote passes signing's recorder.RecordVote, height.SendVote and broadcast.Router.SendVote.
 //  5. consensus.Instance.Advance turns a quorum of votes into a notarization and casts finalize. The next quorum decides.
 //     If the sets differ, the pacemaker calls Nullify, and Notarize for their union. After that each view has a leader.
-//  6. height.announceDecision sends the finalization, and the report from signing.Height.GetReveal.
-//  7. Replica.finishHeight calls Replica.enterPriceHeight.
+//  6. height.announceDecision sends the finalization, and height.sendReveal the report from signing.Height.GetReveal.
+//  7. Replica.advanceSlot calls Replica.enterPriceHeight.
 //
 // At the price height, steps 3 to 5 repeat with reveals. A block that counts every sealed member needs no finalize vote.
-// Replica.finishHeight then calls Replica.publish, which outputs the round, and Replica.enterSealHeight, which resets the log.
+// Replica.advanceSlot then calls Replica.publish, which outputs the round, and Replica.enterSealHeight, which resets the log.
+//
+// At short periods, Replica.openSlot starts the next round once a quorum has committed. signing.State.CanOpenSlot has that rule.
 package protocol

@@ -136,7 +136,7 @@ func (c *checker) classifyRound(r *round, skews []*scenario.Occurrence, reports 
 
 // setDeadline decides whether r is due, and by when. slowest and fastest are the extremes of the honest members' clocks.
 func (c *checker) setDeadline(r *round, clocks map[int]interval, slowest, fastest time.Duration) {
-	r.deadline = r.scheduled + c.period - slowest
+	r.deadline = r.scheduled + c.plan.Network.GetDeadline() - slowest
 	r.isHealthy, r.isConnected = c.findHealthyNodes(r, min(r.firstServed, r.deadline))
 	hasQuorumWithin := func(window interval) bool {
 		return window.covers(interval{slowest, fastest}) || isQuorum(sumWeights(r.committee, func(node int) bool {
@@ -153,8 +153,8 @@ func (c *checker) setDeadline(r *round, clocks map[int]interval, slowest, fastes
 			// The time counts from the common sampling instant, which a stalled network must not postpone.
 			origin = min(max(r.sampled, r.scheduled), r.scheduled-min(0, slowest))
 		}
-		// A quorum whose clocks are within a period keeps its deadline of one period, if that is the earlier one.
-		if deadline := origin + max(c.period, scenario.MinSkewedDeadline); !areClocksClose || deadline < r.deadline {
+		// A quorum whose clocks are within a period keeps the deadline of the scenario, if that is the earlier one.
+		if deadline := origin + max(c.period, chain.MinDeadline); !areClocksClose || deadline < r.deadline {
 			r.deadline = deadline
 			r.isHealthy, r.isConnected = c.findHealthyNodes(r, min(r.firstServed, r.deadline))
 		}

@@ -16,9 +16,6 @@ import (
 // Forever is the end of a fault without a duration. It leaves room for adding margins.
 const Forever = time.Duration(math.MaxInt64 / 2)
 
-// MinSkewedDeadline is the least time that a round gets if clocks are more than a period apart.
-const MinSkewedDeadline = 5 * time.Second
-
 // Plan is a scenario with every repeat expanded and every selector resolved. It is a pure function
 // of Text, so each process and each host derives the same one. Its times count from the genesis time.
 type Plan struct {
@@ -103,13 +100,13 @@ func SumClockOffsets(occurrences []*Occurrence, node int, at time.Duration) (off
 
 // GetEnd returns the deadline of the last round, on the slowest clock if that is at most a minute behind.
 func (p *Plan) GetEnd() time.Duration {
-	deadline, skews := p.GetSampleTime(p.Rounds+1), p.FilterOccurrences(ClockSkew)
+	deadline, skews := p.GetSampleTime(p.Rounds)+p.Network.GetDeadline(), p.FilterOccurrences(ClockSkew)
 	var lag time.Duration
 	for node := range p.ValidatorCount() {
 		lag = max(lag, -SumClockOffsets(skews, node, deadline))
 	}
 	if len(skews) > 0 {
-		deadline = max(deadline, p.GetSampleTime(p.Rounds)+MinSkewedDeadline)
+		deadline = max(deadline, p.GetSampleTime(p.Rounds)+chain.MinDeadline)
 	}
 	return deadline + min(lag, time.Minute)
 }

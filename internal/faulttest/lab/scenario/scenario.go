@@ -2,6 +2,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -43,13 +44,18 @@ type Network struct {
 	Gateways          int               `toml:"gateways"`
 	Pairs             int               `toml:"pairs"`
 	Period            tomlfile.Duration `toml:"period"`
-	EpochRounds       int               `toml:"epoch_rounds"`
+	// Deadline is the time from a sample time until every healthy node must serve the round. It defaults to Period.
+	Deadline    tomlfile.Duration `toml:"deadline"`
+	EpochRounds int               `toml:"epoch_rounds"`
 	// Weights is "equal", "zipf:S", or one integer per validator.
 	Weights       any     `toml:"weights"`
 	Topology      string  `toml:"topology"`
 	BandwidthMbit float64 `toml:"bandwidth_mbit"`
 	LossPercent   float64 `toml:"loss_percent"`
 }
+
+// GetDeadline returns Deadline, or its default.
+func (n *Network) GetDeadline() time.Duration { return cmp.Or(n.Deadline.Duration, n.Period.Duration) }
 
 // Load describes the clients.
 type Load struct {
@@ -122,6 +128,9 @@ func (s *Scenario) validate() (err error) {
 	}
 	if s.topology, err = topology.Find(n.Topology); err != nil {
 		return fmt.Errorf("network.topology: %w", err)
+	}
+	if deadline, limit := n.GetDeadline(), max(n.Period.Duration, chain.MinDeadline); deadline < n.Period.Duration || deadline > limit {
+		return fmt.Errorf("network.deadline is %s, expected %s to %s", deadline, n.Period.Duration, limit)
 	}
 	if period := n.Period.Duration; period%time.Millisecond != 0 || period.Milliseconds() < chain.MinPeriodMs || period > time.Hour {
 		return fmt.Errorf("network.period is %s, expected whole milliseconds from %dms to 1h", period, chain.MinPeriodMs)
