@@ -36,13 +36,13 @@ func (s *simulation) expireClockReadings(n *node) {
 	}
 }
 
-// getExpectedPrices returns the sample of n. A node may abstain on every pair instead if its clock is a deadline past the time
+// getExpectedPrices returns the sample of n. A node may abstain on every pair instead if its clock is a period, and 3 s, past the time
 // in reveal, and the nodes whose statuses may show that too exceed the budget. Unless its clock has just stepped, the others
 // must also hold at most a third of the weight.
 func (s *simulation) getExpectedPrices(n *node, reveal *chain.Reveal) []chain.Price {
 	// maxReadingError covers the largest unit, by which a node rounds a peer's clock up.
 	const maxReadingError = 1500 * time.Millisecond
-	deadline := time.UnixMilli(reveal.SampledAtMs).Add(s.genesis.Deadline())
+	deadline := time.UnixMilli(reveal.SampledAtMs).Add(max(s.config.Period, 3*time.Second))
 	mayBePastDeadline := func(other *node) bool {
 		reading := n.clockReadings[other.id]
 		hasStepped := other.clockSuspectUntil != 0

@@ -49,6 +49,10 @@ func GenerateWithPeriod(seed uint64, memberCount int, period time.Duration) Conf
 	}
 	g.drawApprovals()
 	g.drawFaultyMembers()
+	// Over long links, faulty members make each of the sequential price heights take more than half a second.
+	if period != 0 && period < time.Second && g.maxDelay > 100*time.Millisecond && len(g.faulty) > 0 {
+		g.config.Liveness = LivenessProgress
+	}
 	for range g.IntN(8) {
 		g.config.Faults = append(g.config.Faults, g.drawFault())
 	}

@@ -17,6 +17,10 @@ const earlyPulseMargin = time.Second
 // clockDecayRounds is the number of own commits that lower a member's highest clock reading by one period.
 const clockDecayRounds = 100
 
+// minSampleWindow is how long after its sample time a round can still be sampled, if the period is shorter.
+// It leaves 2 s of chain.MinDeadline for the round itself.
+const minSampleWindow = 3 * time.Second
+
 // maxSpacingDivisor bounds by how much overlapping rounds can be more than a period apart: by a sixteenth, and a delay.
 const maxSpacingDivisor = 16
 
@@ -124,14 +128,14 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 	if !progress.HasCommitted {
 		p.collectingSince = p.pulseAt
 	}
-	p.isPulseSuperseded = p.pulse < min(p.ownTick, p.getRoundAt(wall.Add(-p.getSlack()/2))) && progress.CommitRound == 0
+	p.isPulseSuperseded = p.pulse < min(p.ownTick, p.getRoundAt(wall.Add(-p.getSlack()))) && progress.CommitRound == 0
 }
 
-// HasPulsed reports whether there is a round to commit for. A pulse expires if this member could not commit until the
-// deadline, usually because the parent had stalled. Its round would delay the current one.
+// HasPulsed reports whether there is a round to commit for. A pulse expires if this member could not commit for a whole
+// period and the slack, usually because the parent had stalled. Its round would delay the current one.
 func (p *Pacer) HasPulsed(progress Progress) bool {
 	isInUse := progress.HasCommitted || progress.CommitRound != 0
-	isExpired := p.pulse == p.expiredPulse || p.members.Clock.HasReached(p.pulseAt+p.genesis.Deadline())
+	isExpired := p.pulse == p.expiredPulse || p.members.Clock.HasReached(p.pulseAt+p.genesis.Period()+p.getSlack())
 	return p.pulse > progress.ParentRound && (isInUse || !isExpired)
 }
 
@@ -204,7 +208,7 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 // The round after parentRound is then neither skipped while it can meet its deadline, nor delayed by a slow clock:
 // faulty ticks could otherwise follow the fastest honest clock and then the slowest, and stop prices for their difference.
 func (p *Pacer) keepSchedule(clockRound uint64, wall time.Time, parentRound uint64) uint64 {
-	if p.getSlack() == 0 {
+	if p.genesis.WindowSize() == 1 {
 		return clockRound
 	}
 	nextRound := parentRound + 1
@@ -215,15 +219,15 @@ func (p *Pacer) keepSchedule(clockRound uint64, wall time.Time, parentRound uint
 			clockRound = max(clockRound, nextRound)
 		}
 	}
-	// The other half of the slack is for the round itself.
-	if p.getRoundAt(wall.Add(-p.getSlack()/2)) <= nextRound {
+	// The unit is for the pulse, after which the report would have no prices.
+	if p.getRoundAt(wall.Add(p.members.Timing.Unit-p.getSlack())) <= nextRound {
 		return min(clockRound, nextRound)
 	}
 	return clockRound
 }
 
-// getSlack returns how long after the next sample time a round's deadline is.
-func (p *Pacer) getSlack() time.Duration { return p.genesis.Deadline() - p.genesis.Period() }
+// getSlack returns how long after the next sample time a round can still be sampled.
+func (p *Pacer) getSlack() time.Duration { return max(minSampleWindow-p.genesis.Period(), 0) }
 
 // limitToQuorum returns wall, but in a round after nextRound only as far as the clocks of a quorum have come. Otherwise faulty
 // members could echo one fast clock's tick to skip rounds, or echo it to some members only and split the commits.
@@ -239,7 +243,8 @@ func (p *Pacer) limitToQuorum(wall time.Time, nextRound uint64) time.Time {
 // round that can still meet its deadline. A later start would make the following rounds late too.
 func (p *Pacer) planResume(wall time.Time, progress Progress) {
 	timing := p.members.Timing
-	wall = wall.Add(-p.getSlack())
+	// The rules below count a round as late from the next sample time on.
+	wall = wall.Add(p.genesis.Period() - p.genesis.Deadline())
 	backlogDuration := p.measureBacklogRound(wall, progress.ParentRound)
 	roundDuration := cmp.Or(backlogDuration, timing.LateRound)
 	wall = p.limitToQuorum(wall, progress.ParentRound+1)
@@ -299,7 +304,7 @@ func (p *Pacer) findQuorumLag(getOrigin func(*peers.Peer) time.Time) time.Durati
 	return min(max(lag, unit)-unit, p.GetClockSpread())
 }
 
-// IsPastDeadline reports whether the own clock and those of a quorum have passed the deadline of round. A status that an outage
+// IsPastDeadline reports whether the own clock and those of a quorum have passed the time to sample round. A status that an outage
 // has delayed looks like a slow clock, so each member's highest reading counts.
 func (p *Pacer) IsPastDeadline(round uint64, wall time.Time) bool {
 	lag := p.findQuorumLag(getMaxOrigin)

@@ -260,7 +260,7 @@ func TestDelayedStatusesHideNoLatenessAfterCorrectedClocks(t *testing.T) {
 }
 
 func TestLateRoundIsTickedWhileItCanMeetItsDeadline(t *testing.T) {
-	for lateness, expectedTick := range map[time.Duration]uint64{2600 * time.Millisecond: 5, 2800 * time.Millisecond: 8} {
+	for lateness, expectedTick := range map[time.Duration]uint64{2400 * time.Millisecond: 5, 2800 * time.Millisecond: 8} {
 		pacer := newPacerWithPeriod(time.Second)
 		pacer.Advance(time.UnixMilli(pacer.genesis.SampleTimeMs(5)).Add(lateness), Progress{ParentRound: 4})
 		require.Equal(t, expectedTick, pacer.OwnTick(), "%v late", lateness)
