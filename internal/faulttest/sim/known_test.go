@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
@@ -114,30 +113,4 @@ func TestKnownShortProcessStallExcludesAMember(t *testing.T) {
 	result := runAttack(t, &config)
 	require.NoError(t, checkNodeCounted(t, result.FindRound(3), result.Committees[0], target))
 	knownbug.ExpectFailure(t, "KP14", checkNodeCounted(t, result.FindRound(2), result.Committees[0], target))
-}
-
-// The period is 2 s, and round trips of 320 ms are within budget. The faulty members appear nearest, equivocate and send bad reveals.
-func TestKnownShortPeriodMissesDeadlines(t *testing.T) {
-	config := sim.NewConfig(10)
-	config.Period, config.Rounds, config.Liveness = 2*time.Second, 12, sim.LivenessProgress
-	config.GetDelay = sim.NewUniformDelay(160 * time.Millisecond)
-	config.ForgeRoundTrip = forgeZeroRoundTrip
-	countMissedDeadlines := func() (missCount int) {
-		result := runAttack(t, &config)
-		for round := uint64(1); round <= config.Rounds; round++ {
-			if published := result.FindRound(round); published == nil || published.StoredAt[0] > config.GetSampleTime(round+1) {
-				missCount++
-			}
-		}
-		return missCount
-	}
-	require.Zero(t, countMissedDeadlines(), "missed deadlines without the attack")
-	config.Byzantine = sim.ListNodes(7, 10)
-	config.Plan.Behaviors = []byzantine.Behavior{byzantine.Equivocate, byzantine.BadReveal}
-
-	var violation error
-	if missCount := countMissedDeadlines(); missCount > 0 {
-		violation = fmt.Errorf("%d of %d rounds are late or skipped at a period of %v", missCount, config.Rounds, config.Period)
-	}
-	knownbug.ExpectFailure(t, "KP15", violation)
 }

@@ -152,3 +152,20 @@ func TestSealThatPassesTheNextSlotCausesARestart(t *testing.T) {
 	}
 	require.Positive(t, restartCount)
 }
+
+// Round trips take 320 ms. Without the attack, each round is served within its period.
+func TestEquivocationAndBadRevealsMissNoDeadlineAtTwoSeconds(t *testing.T) {
+	t.Parallel()
+	config := newOverlapConfig(10, 2*time.Second, 24)
+	config.GetDelay, config.ForgeRoundTrip = sim.NewUniformDelay(160*time.Millisecond), forgeZeroRoundTrip
+	requireEachRoundWithin := func(limit time.Duration) {
+		result := runAttack(t, config)
+		requirePricedRounds(t, result, 1, config.Rounds)
+		for round := uint64(1); round <= config.Rounds; round++ {
+			require.Less(t, result.FindRound(round).StoredAt[0], config.GetSampleTime(round)+limit, "round %d", round)
+		}
+	}
+	requireEachRoundWithin(config.Period)
+	config.Byzantine, config.Plan.Behaviors = sim.ListNodes(7, 10), []byzantine.Behavior{byzantine.Equivocate, byzantine.BadReveal}
+	requireEachRoundWithin(chain.MinDeadline)
+}

@@ -3,7 +3,6 @@
 package round
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -41,10 +40,6 @@ type Pacer struct {
 	// resumeRound is the lowest round to tick by the own clock after resumeParent was published, until resumeEndAt.
 	resumeParent, resumeRound uint64
 	resumeEndAt               time.Duration
-	// lateParentAt is when resumeParent was published, if that was after its deadline, and otherwise 0.
-	lateParentAt time.Duration
-	// hasTriedSkip means that this member has withheld a tick to end the present backlog.
-	hasTriedSkip bool
 	// expiredPulse preceded the publication of a parent, and was below its resumeRound.
 	expiredPulse uint64
 	// collectingSince is pulseAt as of the own commit.
@@ -245,49 +240,19 @@ func (p *Pacer) planResume(wall time.Time, progress Progress) {
 	timing := p.members.Timing
 	// The rules below count a round as late from the next sample time on.
 	wall = wall.Add(p.genesis.Period() - p.genesis.Deadline())
-	backlogDuration := p.measureBacklogRound(wall, progress.ParentRound)
-	roundDuration := cmp.Or(backlogDuration, timing.LateRound)
 	wall = p.limitToQuorum(wall, progress.ParentRound+1)
 	p.resumeParent = progress.ParentRound
 	p.resumeRound = 0
 	// A clock that was ahead at this moment must not withhold the ticks after its correction.
-	p.resumeEndAt = p.members.Clock.Now + roundDuration + timing.Lead
-	if backlogDuration > 0 || progress.FollowsGap || p.getRoundAt(wall) > progress.ParentRound+1 {
-		p.resumeRound = p.getRoundAt(wall.Add(roundDuration))
-	}
-	if backlogDuration > 0 && p.resumeRound > progress.ParentRound+1 {
-		p.hasTriedSkip = true
+	p.resumeEndAt = p.members.Clock.Now + timing.LateRound + timing.Lead
+	if progress.FollowsGap || p.getRoundAt(wall) > progress.ParentRound+1 {
+		p.resumeRound = p.getRoundAt(wall.Add(timing.LateRound))
 	}
 
 	// Members that restarted during the outage saw its pulse later than the others, so its age would split the commits.
 	if p.pulse < p.resumeRound {
 		p.expiredPulse = p.pulse
 	}
-}
-
-// measureBacklogRound records the publication of parentRound. If it and the round before were late, it returns the time
-// between the two. Otherwise it returns 0, as it does for rounds so slow that they would be late after a skip too.
-func (p *Pacer) measureBacklogRound(wall time.Time, parentRound uint64) time.Duration {
-	previousAt := p.lateParentAt
-	isLate := p.getRoundAt(wall.Add(-p.findQuorumLag(getLatestOrigin))) > parentRound
-	p.lateParentAt = 0
-	if isLate {
-		p.lateParentAt = p.members.Clock.Now
-	}
-	if !isLate || previousAt == 0 || parentRound != p.resumeParent+1 {
-		p.hasTriedSkip = false
-		return 0
-	}
-
-	duration := p.lateParentAt - previousAt
-	timing := p.members.Timing
-	// A round that starts on time waits for neither its ticks nor the catch-up interval.
-	isTooSlow := duration >= p.genesis.Period()+timing.Lead+timing.CatchUp
-	// Too few members may have joined the skip. Groups that tried again in turn would start every round a period late.
-	if isTooSlow || p.hasTriedSkip || !p.isClockNearQuorum() {
-		return 0
-	}
-	return min(duration, p.genesis.Period(), timer.StalledUnitCount*timing.Unit)
 }
 
 // findQuorumLag returns how far the own clock is ahead of the latest time that the clocks of a quorum have reached. Honest
@@ -338,18 +303,6 @@ func (p *Pacer) RestartClockReadings() {
 func getMaxOrigin(peer *peers.Peer) time.Time { return peer.MaxWallOrigin }
 
 func getLatestOrigin(peer *peers.Peer) time.Time { return peer.WallOrigin }
-
-// isClockNearQuorum reports whether the clocks of a quorum are within half a unit of the own. Members whose clocks
-// differ more would disagree about a skip, and split their commits.
-func (p *Pacer) isClockNearQuorum() bool {
-	var weight uint64
-	for _, lag := range p.listClockLags(getLatestOrigin) {
-		if lag.Value.Abs() <= p.members.Timing.Unit/2 {
-			weight += lag.Weight
-		}
-	}
-	return p.members.Committee.IsQuorum(weight)
-}
 
 func (p *Pacer) hasQuorumOfStatuses() bool {
 	_, hasQuorum := chain.FindWeightedQuantile(p.listClockLags(getLatestOrigin), p.members.Committee.IsQuorum)

@@ -213,23 +213,6 @@ func TestPulseFromAnOutageExpiresWithTheParentIfItsRoundIsSkipped(t *testing.T) 
 	}
 }
 
-// Each parent is published 70% of a period after its deadline, and no peer joins the skip.
-func TestBacklogSkipIsTriedOnceAndOnlyIfTheClocksAgree(t *testing.T) {
-	for peerClockOffset, expectedTicks := range map[time.Duration][]uint64{0: {2, 2, 4, 5}, 300 * time.Millisecond: {2, 3, 4, 5}} {
-		pacer := newTestPacer()
-		for _, peer := range pacer.members.Peers[1:] {
-			peer.Status, peer.WallOrigin = &wire.Status{}, time.Time{}.Add(peerClockOffset)
-		}
-		var ticks []uint64
-		for parentRound := int64(1); parentRound <= 4; parentRound++ {
-			pacer.members.Clock.Now += testPeriod
-			pacer.Advance(getWall(parentRound+1).Add(testPeriod*7/10), Progress{ParentRound: uint64(parentRound)})
-			ticks = append(ticks, pacer.OwnTick())
-		}
-		require.Equal(t, expectedTicks, ticks, "peer clock offset %v", peerClockOffset)
-	}
-}
-
 // A suspended host stops its monotonic clock, which looks like a step of the own wall clock until later statuses arrive.
 func TestOwnClockStepCountsAsElapsedTimeUntilTheNextCommit(t *testing.T) {
 	pacer := newTestPacer()
