@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** an independent tester (a model)
-- **Test:** `TestBacklogEndsIfMembersDisagreeAboutTheSkip` (`internal/faulttest/sim`), `TestBacklogSkipIsTriedOnceAndOnlyIfTheClocksAgree` (`internal/protocol/round`)
+- **Test:** `TestBacklogEndsIfMembersDisagreeAboutTheSkip` (`internal/faulttest/sim`)
 
 **How it showed.** At a period of 1 s, with honest clocks up to 450 ms off, a short crash left every later round 0.27 s late, and none skipped. The simulator then showed it in 6 of 200 seeds, and in none without the rule.
 
@@ -20,3 +20,5 @@ With both they have 2 and 5. In 15 such combinations of period, skew and attack,
 **Checks.** The tester's script passes in 12 of 12 runs; 9 of 12 had failed. `make long`, 12,000 seeds and 27,471 runs of the search passed.
 
 **Cost.** Among skewed clocks, a backlog shrinks as slowly as before.
+
+**Later.** [Overlapping rounds](overlap.md) made the rule unnecessary, and it is deleted.

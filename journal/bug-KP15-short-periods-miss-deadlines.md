@@ -1,8 +1,8 @@
 # KP15: periods of a few seconds miss deadlines
 
-- **State:** partly fixed. At periods of a few seconds, faulty members make rounds late or skipped, and a short outage still costs two or three rounds.
+- **State:** partly fixed. Rounds overlap, and their deadline is 5 s. Faulty members can still cause a backlog, and then late or skipped rounds, if every led price height takes longer than the period: below about 1 s over five regions.
 - **Found by:** `oracle-check` and the lab, run by a model
-- **Test:** `TestShortCrashUnderAttackLeavesNoBacklog`, and the expected failure `TestKnownShortPeriodMissesDeadlines` (`internal/faulttest/sim`)
+- **Test:** `TestShortCrashUnderAttackLeavesNoBacklog`, `TestEquivocationAndBadRevealsMissNoDeadlineAtTwoSeconds`, `TestShortOutageSkipsNoRound` (`internal/faulttest/sim`)
 
 **Symptom.** At a period of 2 s with two faulty members of ten, a crash of 1.6 s made up to ten rounds in a row late.
 With round trips of 320 ms, 3 of 10 members that equivocate and send bad reveals make 11 of 12 rounds late or skipped, without any outage.
@@ -33,3 +33,6 @@ alternately on a loaded machine and before the fix of CO70; then 1, 2 and 4. It 
 **What remains.** The union view, forwarding and incumbents reduced the time under attack; [union-view.md](union-view.md) argues that much less needs another design.
 
 **Cost.** Some rounds that were published late are now skipped, as the table shows.
+
+**Later.** [Overlapping rounds](overlap.md) replaced the backlog rule. The attack of the symptom now skips nothing, and serves each round within 5 s.
+The former expected failure required the next sample time under attack, which no round of that latency can meet. Its successor keeps that bound without the attack.

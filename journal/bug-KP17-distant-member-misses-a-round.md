@@ -1,8 +1,8 @@
 # KP17: at short periods, a member misses a round that starts as its parent is published
 
-- **State:** partly fixed. Faulty members can leave a distant member out of a round that starts as its parent is published: at periods below 2 s, and below about 20 s if that round is late or honest clocks are over a period apart.
+- **State:** partly fixed. Below 5 s, a commit no longer needs the parent. From 5 to about 20 s, faulty members can still leave a distant member out of a round that starts as its parent is published, if that round is late or honest clocks are over a period apart.
 - **Found by:** a reviewer of the protocol (a model)
-- **Test:** `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, and the expected failure `TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod` (`internal/faulttest/sim`)
+- **Test:** `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, `TestMemberThatFetchesTheParentCountsInOverlappingRounds` (`internal/faulttest/sim`)
 
 **Symptom.** In the simulator, at a period of 3 s and 160 ms one way, both new members missed their first round in 4 of 5 phases of a quorum's pause, without a faulty member.
 With clocks half a period off, faulty members that withhold the parent exclude a member from every second round.
@@ -18,3 +18,6 @@ Half a period after every timely parent failed `TestShortCrashUnderAttackLeavesN
 so no late round is lengthened, and nothing changes if the clocks agree. No peer controls the bound. Exclusions in 8 simulated runs of 12 rounds at 160 ms fell from 48 to 0 at each of 2, 3 and 5 s. At 1.5 s, half a period is too short.
 
 **Cost.** At periods below about 24 s, the first round of a committee waits for a missing commit until 12T after the handover, or half a period. By calculation that is 1.5 s instead of 0.4 s at a period of 3 s.
+
+**Later.** With [overlapping rounds](overlap.md), the attack at 1.5 s excludes the member from none of the rounds after the second, instead of every second one.
+The first two remain, because the test launches within round 1 of the fast clocks, which fences that member.

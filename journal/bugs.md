@@ -31,9 +31,9 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KP12](bug-KP12-outsiders-exhaust-resources.md) | outsiders can take a non-member's connections, and any peer can fill an uplink | partly fixed. Outsiders with 256 addresses, in many networks or in its own, can keep a non-member from connecting to a node. A faulty member's requests for stored rounds can use most of an idle uplink. | `TestOutsidersOfOneNetworkCannotRefuseOrEvictAFollower` (`internal/p2p`), `TestHistoryRequestsOfANonMemberLeaveHalfOfAnUplink` (`internal/faulttest/sim`), and in the same packages the expected failures `TestKnownOutsidersExhaustConnectionSlots`, `TestKnownHistoryRequestsSaturateAnUplink` |
 | [KP13](bug-KP13-members-saturate-a-downlink.md) | faulty members can saturate an honest member's link | no fix possible in the node. Faulty members that flood an honest member's downlink can delay it and keep its report from counting. | `TestKnownDownlinkFloodExcludesAMember` (`internal/faulttest/sim`) |
 | [KP14](bug-KP14-healthy-members-uncounted.md) | on machines, healthy members go uncounted | partly fixed. During a rolling upgrade or on a saturated core, a healthy member's report can still be left out. At 30 s and 400 pairs, a stall of up to 1 s costs a price in at most one round of 120. | `TestShortProcessStallsUnpriceAThinPairAtMostOnce`, and the expected failure `TestKnownShortProcessStallExcludesAMember` (`internal/faulttest/sim`) |
-| [KP15](bug-KP15-short-periods-miss-deadlines.md) | periods of a few seconds miss deadlines | partly fixed. At periods of a few seconds, faulty members make rounds late or skipped, and a short outage still costs two or three rounds. | `TestShortCrashUnderAttackLeavesNoBacklog`, and the expected failure `TestKnownShortPeriodMissesDeadlines` (`internal/faulttest/sim`) |
+| [KP15](bug-KP15-short-periods-miss-deadlines.md) | periods of a few seconds miss deadlines | partly fixed. Rounds overlap, and their deadline is 5 s. Faulty members can still cause a backlog, and then late or skipped rounds, if every led price height takes longer than the period: below about 1 s over five regions. | `TestShortCrashUnderAttackLeavesNoBacklog`, `TestEquivocationAndBadRevealsMissNoDeadlineAtTwoSeconds`, `TestShortOutageSkipsNoRound` (`internal/faulttest/sim`) |
 | [KP16](bug-KP16-clock-spread-skips-rounds.md) | with honest clocks over a period apart, faulty members skip or unprice rounds | partly fixed. If honest clocks are over a period apart, faulty members can skip or unprice the first rounds after the launch or an outage. | `TestStepOfOneClockSkipsNoRoundAtAShortPeriod`, `TestRestartWithAFastClockSkipsNoRound`, and the expected failure `TestKnownClockSpreadSkipsRoundsAfterAnOutage` (`internal/faulttest/sim`) |
-| [KP17](bug-KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | partly fixed. Faulty members can leave a distant member out of a round that starts as its parent is published: at periods below 2 s, and below about 20 s if that round is late or honest clocks are over a period apart. | `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, and the expected failure `TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod` (`internal/faulttest/sim`) |
+| [KP17](bug-KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | partly fixed. Below 5 s, a commit no longer needs the parent. From 5 to about 20 s, faulty members can still leave a distant member out of a round that starts as its parent is published, if that round is late or honest clocks are over a period apart. | `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, `TestMemberThatFetchesTheParentCountsInOverlappingRounds` (`internal/faulttest/sim`) |
 | [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. A member on 1 Mbit/s receives a missed round from most of its peers. Faulty members can cause repeated builds of a block, and with packet loss sometimes fail an honest leader. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/faulttest/sim`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/faulttest/sim`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`) (`cmd/oracle-sim`) |
 | [OP301](recovery-without-forensics.md) | The documented rolling restart unprices pairs | partly fixed. With `oracle ok-to-stop`, no pair lost its bounds in 136 rounds at 4,000 pairs, but up to 74 thin pairs lost their firm price. In one of 99 small runs, one pair had no price for a round, which is not traced. | `TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice` (`test`) |
 | [OP304](recovery-without-forensics.md) | A restart waits for absent members | open. A quorum that lacks a member waits 2 s for it after a power loss, which skips rounds at periods below 2 s. | None |
@@ -198,7 +198,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CO60](bug-CO60-displaced-subscribers-stay-in-memory.md) | displaced API subscribers escaped the limits | fixed | `TestDisplacedSubscriberEndsAtOnce` (`internal/api`), `TestDisplacedConnectionsAreBoundedUntilTheyEnd` (`internal/api/httpserver`) |
 | [CO61](bug-CO61-closed-outsiders-leave-read-debt.md) | closed outsiders left an unbounded debt in the shared read limiter | fixed | `TestNewOutsiderAddsNothingToADebtOfTheSharedReadRate` (`internal/p2p`) |
 | [CO62](bug-CO62-refused-copy-takes-joiners.md) | a refused copy took the joining members, and replaced its running original | fixed | `TestRefusedProcessYieldsANewPeerToTheOriginal` (`internal/p2p`) |
-| [CO70](bug-CO70-backlog-rule-keeps-rounds-late.md) | the rule that ends a backlog kept every round late | fixed | `TestBacklogEndsIfMembersDisagreeAboutTheSkip` (`internal/faulttest/sim`), `TestBacklogSkipIsTriedOnceAndOnlyIfTheClocksAgree` (`internal/protocol/round`) |
+| [CO70](bug-CO70-backlog-rule-keeps-rounds-late.md) | the rule that ends a backlog kept every round late | fixed | `TestBacklogEndsIfMembersDisagreeAboutTheSkip` (`internal/faulttest/sim`) |
 | [CO101](bug-CO101-handover-forgets-exclusions.md) | after a handover, faulty members can exclude the same slow member twice more | fixed | `TestExclusionsOfAMemberOutlastAHandover` (`internal/protocol/round`) |
 | [CO121](bug-CO121-fast-clock-reports-no-prices.md) | a member with a fast clock reports no prices in timely rounds | fixed | `TestMemberWithAClockFarAheadReportsPricesInTimelyRounds` (`internal/faulttest/sim`) |
 | [CO122](bug-CO122-late-sample-after-restart.md) | the first round after a start is priced from samples that are periods late | fixed | `TestFirstRoundAfterAStartHasNoLateSample` (`internal/faulttest/sim`) |
