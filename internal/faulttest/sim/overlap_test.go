@@ -65,7 +65,8 @@ func TestHandoverWithRoundsInFlightSkipsNoRound(t *testing.T) {
 			require.Equal(t, result.Committees[1].Hash(), result.FindRound(config.Rounds).Round.Header.CommitteeHash)
 			for index, published := range result.Rounds[1:] {
 				header, wasPending := &published.Round.Header, !result.Rounds[index].Round.Header.PendingCommitteeHash.IsZero()
-				require.False(t, wasPending && header.PendingCommitteeHash.IsZero() && !header.IsHandover(), "round %d drops the change", header.Round)
+				isDropped := wasPending && header.PendingCommitteeHash.IsZero() && !header.IsHandover()
+				require.False(t, isDropped, "round %d drops the change", header.Round)
 			}
 		}
 	}

@@ -160,8 +160,8 @@ func (s *simulation) checkCertificate(n *node, state *heightState, round *chain.
 func (s *simulation) checkHeader(state *heightState, header *chain.Header) {
 	parent := state.tip.Header
 	switch sealHash := state.seal.finalHash; {
-	case state.isEarly || header.PreviousHash != parent.Hash() || header.PreviousRound != parent.Round || header.Round < state.tip.MinRound() ||
-		header.TimestampMs <= parent.TimestampMs:
+	case state.isEarly || header.PreviousHash != parent.Hash() || header.PreviousRound != parent.Round ||
+		header.Round < state.tip.MinRound() || header.TimestampMs <= parent.TimestampMs:
 		s.failf(InvariantOrder, "round %d with timestamp %d does not follow round %d with timestamp %d",
 			header.Round, header.TimestampMs, parent.Round, parent.TimestampMs)
 	case header.SealHash != sealHash:

@@ -126,7 +126,9 @@ func finalizeSeal(h *Height) {
 	h.Agreement.ReceiveCertificate(1, newFreeCertificate(chain.Finalize, 0, h.Pool.BuildAll().Hash))
 }
 
-func commitTo(h *Height, round uint64) bool { return h.Commit(round, chain.Reveal{Report: chain.NewReport(1)}) }
+func commitTo(h *Height, round uint64) bool {
+	return h.Commit(round, chain.Reveal{Report: chain.NewReport(1)})
+}
 
 // windowSearch counts what the search has covered.
 type windowSearch struct {
@@ -148,7 +150,7 @@ func (s *windowSearch) checkNewestSlot(c windowChain) {
 		for index := first; index < newest && h != nil; index++ {
 			addOtherCommits(h, c.transcripts[index])
 			if h = nil; earlier.CanOpenSlot() {
-				require.False(s.t, c.rounds[index].Header.IsHandover(), "a slot opens above the handover in round %d", c.rounds[index].Header.Round)
+				require.False(s.t, c.rounds[index].Header.IsHandover(), "a slot opens above the handover in slot %d", index)
 				h = earlier.openSlot()
 			} else if c.rounds[index].Header.IsHandover() {
 				s.handoverCount++
