@@ -97,7 +97,7 @@ func TestShortOutageSkipsNoRound(t *testing.T) {
 }
 
 // The faulty members tick with the one fast clock, and then stop.
-func TestFaultyTicksCannotStopPricesForTheSpreadOfTheClocks(t *testing.T) {
+func TestFaultyTicksSkipNoRoundWithClocksFarApart(t *testing.T) {
 	t.Parallel()
 	const stopAt = 40 * time.Second
 	config, s := newAttack(7, 2)
@@ -107,9 +107,7 @@ func TestFaultyTicksCannotStopPricesForTheSpreadOfTheClocks(t *testing.T) {
 	result := runAttack(t, config)
 
 	require.Less(t, result.FindRound(50).SampledAt, stopAt, "the rounds follow the fast clock")
-	for round := uint64(20); round < config.Rounds; round++ {
-		require.Less(t, result.FindRound(round+1).SampledAt-result.FindRound(round).SampledAt, 1500*time.Millisecond, "round %d", round)
-	}
+	requirePricedRounds(t, result, 20, config.Rounds)
 }
 
 // Member 2 misses the commits for round 10, and commits for a later round in their slot. With a second commit of the faulty
@@ -169,4 +167,40 @@ func TestEquivocationAndBadRevealsMissNoDeadlineAtTwoSeconds(t *testing.T) {
 	requireEachRoundWithin(config.Period)
 	config.Byzantine, config.Plan.Behaviors = sim.ListNodes(7, 10), []byzantine.Behavior{byzantine.Equivocate, byzantine.BadReveal}
 	requireEachRoundWithin(chain.MinDeadline)
+}
+
+// No member is faulty, and no clock steps. The first committee's clocks are 15 s ahead, and the second one's are correct.
+// Long after the handover, the second committee loses power, and its disks roll back by 3 s.
+func TestFenceCoversRoundsThatWereTickedAheadOfEveryClock(t *testing.T) {
+	t.Parallel()
+	for _, period := range []time.Duration{time.Second, 500 * time.Millisecond} {
+		t.Run(period.String(), func(t *testing.T) {
+			const fast = 15 * time.Second
+			config := newOverlapConfig(8, period, uint64(90*time.Second/period))
+			config.Liveness, config.EpochRounds, config.StopsRetired = sim.LivenessNone, 10, true
+			config.ClockOffsets = []time.Duration{fast, fast, fast, fast, 0, 0, 0, 0}
+			config.Committees = []sim.Committee{sim.NewCommittee(8, sim.ListNodes(0, 4)), sim.NewCommittee(8, sim.ListNodes(4, 8))}
+			config.Faults = []sim.Fault{
+				{At: 20 * time.Second, Nodes: sim.ListNodes(0, 8), Effect: sim.Approve{Committee: 1}},
+				{At: 50 * time.Second, Duration: time.Second, Nodes: sim.ListNodes(4, 8),
+					Effect: sim.Crash{Disk: sim.DiskRolledBack, Trigger: sim.Trigger{Delay: 3 * time.Second}}},
+			}
+			require.Equal(t, 4, runAttack(t, config).DiskFaultCount)
+		})
+	}
+}
+
+// All clocks are 10 s ahead, and are corrected. The power fails 20 s later, so each start has a later clock than every earlier reading.
+func TestFenceCoversRoundsThatWereTickedAfterAClockCorrection(t *testing.T) {
+	t.Parallel()
+	const fast = 10 * time.Second
+	config := newOverlapConfig(4, time.Second, 90)
+	config.Liveness, config.AllowsLossWithWrongClocks = sim.LivenessNone, true
+	config.ClockOffsets = []time.Duration{fast, fast, fast, fast}
+	config.Faults = []sim.Fault{
+		{At: 20 * time.Second, Nodes: sim.ListNodes(0, 4), Effect: sim.ClockStep{Min: -fast, Max: -fast}},
+		{At: 40 * time.Second, Duration: time.Second, Nodes: sim.ListNodes(0, 4),
+			Effect: sim.Crash{Disk: sim.DiskRolledBack, Trigger: sim.Trigger{Delay: 3 * time.Second}}},
+	}
+	require.Equal(t, 4, runAttack(t, config).DiskFaultCount)
 }

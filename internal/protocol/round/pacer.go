@@ -20,9 +20,6 @@ const clockDecayRounds = 100
 // It leaves 2 s of chain.MinDeadline for the round itself.
 const minSampleWindow = 3 * time.Second
 
-// maxSpacingDivisor bounds by how much overlapping rounds can be more than a period apart: by a sixteenth, and a delay.
-const maxSpacingDivisor = 16
-
 // Pacer synchronizes sampling without trusting any one clock (Srikanth and Toueg). A member ticks a round by its own
 // clock, or echoes the round that more than W/3 have ticked. A quorum of ticks is the round's pulse.
 type Pacer struct {
@@ -191,34 +188,15 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 	wall = p.limitToQuorum(wall.Add(offset), progress.ParentRound+1).Add(-offset)
 	round := min(p.getRoundAt(wall.Add(offset)), chain.MaxRound)
 	clock.ScheduleAt(p.toMonotonic(max(round, p.ownTick)+1, wall) - offset)
-	round = p.keepSchedule(round, wall.Add(offset), progress.ParentRound)
+	// A late round is not skipped while it can be sampled. The unit is for its pulse.
+	if p.getRoundAt(wall.Add(offset+timing.Unit-p.getSlack())) <= progress.ParentRound+1 {
+		round = min(round, progress.ParentRound+1)
+	}
 	if round < p.resumeRound && !clock.HasReached(p.resumeEndAt) {
 		clock.ScheduleAt(p.resumeEndAt)
 		return 0
 	}
 	return round
-}
-
-// keepSchedule returns the round to tick instead of clockRound, that of wall, if rounds overlap.
-// The round after parentRound is then neither skipped while it can meet its deadline, nor delayed by a slow clock:
-// faulty ticks could otherwise follow the fastest honest clock and then the slowest, and stop prices for their difference.
-func (p *Pacer) keepSchedule(clockRound uint64, wall time.Time, parentRound uint64) uint64 {
-	if p.genesis.WindowSize() == 1 {
-		return clockRound
-	}
-	nextRound := parentRound + 1
-	if p.pulse == parentRound && p.pulseAt != 0 && nextRound <= p.GetHorizon(wall.Add(-p.members.Timing.Lead)) {
-		dueAt := p.pulseAt + p.genesis.Period() + p.genesis.Period()/maxSpacingDivisor
-		p.members.Clock.ScheduleAt(dueAt)
-		if p.members.Clock.HasReached(dueAt) {
-			clockRound = max(clockRound, nextRound)
-		}
-	}
-	// The unit is for the pulse, after which the report would have no prices.
-	if p.getRoundAt(wall.Add(p.members.Timing.Unit-p.getSlack())) <= nextRound {
-		return min(clockRound, nextRound)
-	}
-	return clockRound
 }
 
 // getSlack returns how long after the next sample time a round can still be sampled.

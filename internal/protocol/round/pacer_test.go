@@ -249,13 +249,3 @@ func TestLateRoundIsTickedWhileItCanMeetItsDeadline(t *testing.T) {
 		require.Equal(t, expectedTick, pacer.OwnTick(), "%v late", lateness)
 	}
 }
-
-func TestSlowClockTicksAnOverlappingRoundSoonAfterThePreviousPulse(t *testing.T) {
-	pacer := newPacerWithPeriod(time.Second)
-	deliverTicks(pacer, getWall(0), 10, 1, 2, 3, 4)
-	for _, expectedTick := range []uint64{10, 10, 11} {
-		pacer.members.Clock.Now += 400 * time.Millisecond
-		pacer.Advance(getWall(0), Progress{ParentRound: 10})
-		require.Equal(t, expectedTick, pacer.OwnTick())
-	}
-}
