@@ -275,3 +275,11 @@ func TestTranscriptRejectsAliasedMemberIndex(t *testing.T) {
 	transcript.Seal.Commits[4].Member += 1 << 16
 	require.ErrorContains(t, transcript.Verify(&round.Header, builder.Tip.Committee), "member_index 65540")
 }
+
+func TestFormat1CommitMustFollowTheParentsRound(t *testing.T) {
+	builder := chaintest.NewFormat1Builder(4, 1, 1000)
+	builder.Extend(chaintest.Options{})
+	tip := builder.Tip.ContinueFormat1()
+	commit := tip.SignCommit(chaintest.NewKey(0), 1, &chain.Reveal{})
+	require.ErrorContains(t, tip.VerifyCommit(verifier, commit), "has round 1")
+}

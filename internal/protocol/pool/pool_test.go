@@ -236,3 +236,13 @@ func TestIncompleteDescriptionStillSuppliesItsAttachedReveals(t *testing.T) {
 	require.Nil(t, pool.Resolve(&Candidate{Description: description}))
 	require.Equal(t, newBitmap(0, 1), pool.Members)
 }
+
+func TestCommitsNameARoundAboveAThirdAndAtAQuorum(t *testing.T) {
+	builder := chaintest.NewBuilder(4, 1, 1000)
+	pool := NewCommitPool(builder.Tip, chain.StandardVerifier{}, nil)
+	_, transcript := builder.Extend(chaintest.Options{})
+	for member, expected := range [][2]uint64{{0, 0}, {1, 0}, {1, 1}} {
+		require.NoError(t, pool.AddMissing([][]byte{transcript.Seal.Commits[member].Encode()}))
+		require.Equal(t, expected, [2]uint64{pool.GetCommitRound(), pool.GetQuorumRound()})
+	}
+}

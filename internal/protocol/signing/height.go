@@ -166,11 +166,10 @@ func (h *Height) GetReveal() []byte {
 	return h.ownCommit.GetReveal()
 }
 
-// AreSealsFinal reports whether this seal height and all earlier ones are decided.
+// AreSealsFinal reports whether this open seal height and all earlier ones are decided.
 func (h *Height) AreSealsFinal() bool {
-	return h.Agreement.Decision() != nil && !slices.ContainsFunc(h.state.slots, func(other *Height) bool {
-		return other.number < h.number && other.Agreement.Decision() == nil
-	})
+	index := slices.Index(h.state.slots, h)
+	return index >= 0 && !slices.ContainsFunc(h.state.slots[:index+1], func(seal *Height) bool { return seal.Agreement.Decision() == nil })
 }
 
 func (h *Height) isOwnCommitSealed(sealBlock *pool.Block) bool {

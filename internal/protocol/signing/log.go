@@ -114,7 +114,7 @@ func (l *log) deferRecord(record *wire.Record) { l.deferred = append(l.deferred,
 func (l *log) startInstance(tip *chain.Tip) {
 	isSameScope := l.incarnation == tip.Incarnation && l.restartCommitteeHash == tip.Committee.Hash()
 	isDropped := func(record *wire.Record) bool {
-		return !isSameScope || record.GetHeight() < tip.SealHeight() || record.GetStart() != nil || record.GetBallot() != nil
+		return !isSameScope || record.GetHeight() < tip.SealHeight()
 	}
 	for _, record := range l.unwritten {
 		// A start record may name a round that is not stored yet.

@@ -50,7 +50,8 @@ func (s *State) updateStamp() {
 
 	for distance := uint64(1); distance < uint64(s.tip.Genesis.WindowSize()); distance++ {
 		child := headers[0]
-		if child.Height == 0 || child.IsHandover() {
+		// The genesis header is a handover too.
+		if child.IsHandover() {
 			return
 		}
 		s.stamp = max(child.PreviousRound+1, child.Incarnation) + distance
@@ -70,7 +71,7 @@ func (s *State) updateStamp() {
 // findParent returns the header before child, or nil if it is not stored.
 func (s *State) findParent(child *chain.Header) *chain.Header {
 	for _, header := range s.recentHeaders {
-		if header.Round == child.PreviousRound && header.Hash() == child.PreviousHash {
+		if header.Hash() == child.PreviousHash {
 			return header
 		}
 	}

@@ -238,6 +238,7 @@ func openTwoSlots(t *testing.T, c windowChain) (m *windowMember, first, second *
 func TestRevealWaitsForTheEarlierSeals(t *testing.T) {
 	m, first, second := openTwoSlots(t, newWindowChain(2500*time.Millisecond, 4).extend(0, false).extend(0, false))
 	require.False(t, m.CanOpenSlot(), "the window is full")
+	require.False(t, m.CanEnterPriceHeight(first))
 	finalizeSeal(second)
 	require.Nil(t, second.GetReveal())
 	require.False(t, m.CanEnterPriceHeight(second))
@@ -324,4 +325,98 @@ func TestLaterSlotSignsNothingBeyondTheHorizon(t *testing.T) {
 	m.config.Fence.Observe(1, 0)
 	require.False(t, second.Agreement.Nullify())
 	require.True(t, first.Agreement.Nullify())
+}
+
+func TestRevealWaitsForNoLaterSealAndEndsWithItsSlot(t *testing.T) {
+	c := newWindowChain(time.Second, 4).extend(0, false).extend(0, false)
+	m, first, _ := openTwoSlots(t, c)
+	finalizeSeal(first)
+	require.NotNil(t, first.GetReveal())
+	m.SetTip(c.tips[1], nil)
+	require.Nil(t, first.GetReveal())
+}
+
+func TestSealHeightTakesNoCommitOnceItsPriceHeightHasStarted(t *testing.T) {
+	c := newWindowChain(time.Second, 4).extend(0, false)
+	m := c.startMember(0, 0, nil)
+	h := m.slots[0]
+	addOtherCommits(h, c.transcripts[0])
+	finalizeSeal(h)
+	m.EnterPriceHeight(h, m)
+	require.False(t, commitTo(h, 1))
+}
+
+// Members 1 and 2 commit for round 3, and member 3 for round 4. The next slot seals round 3 as well.
+func TestFinalSealWithoutAQuorumForOneRoundOpensTheNextSlot(t *testing.T) {
+	c := newWindowChain(time.Second, 100)
+	m := c.startMember(0, 0, nil)
+	first, commits := m.slots[0], buildTranscript(c.tips[0], 3).Seal.Commits
+	commits[3] = buildTranscript(c.tips[0], 4).Seal.Commits[3]
+	addOtherCommits(first, &chain.Transcript{Seal: &chain.Seal{Commits: commits}})
+	require.False(t, m.CanOpenSlot())
+	finalizeSeal(first)
+	require.True(t, m.CanOpenSlot())
+
+	m.EnterPriceHeight(first, m)
+	second := m.openSlot()
+	addOtherCommits(second, buildTranscript(c.tips[0].LookAhead(1), 3))
+	finalizeSeal(second)
+	require.False(t, m.CanEnterPriceHeight(second))
+}
+
+func TestPendingChangeHoldsBackNoSlotBeforeItIsDue(t *testing.T) {
+	m := newWindowChain(time.Second, 10).extend(0, true).startMember(1, 0, nil)
+	require.False(t, m.MayHandOver(m.slots[0], 9))
+	require.True(t, m.MayHandOver(m.slots[0], 10))
+}
+
+func TestSlotsStayOpenOnlyIfTheTipAdvancesInTheirScope(t *testing.T) {
+	c := newWindowChain(time.Second, 4).extend(0, false).extend(0, false)
+	restarted := c.tips[1]
+	restarted.Incarnation = 3
+	for name, tip := range map[string]chain.Tip{"same tip": c.tips[0], "restart": restarted} {
+		m, _, _ := openTwoSlots(t, c)
+		require.Zero(t, m.SetTip(tip, nil), name)
+		require.True(t, m.CanOpenSlot(), name)
+	}
+
+	// The slots of a member that is behind its log have not replayed it.
+	m, _, _ := openTwoSlots(t, c)
+	m.SetTip(c.tips[1], nil)
+	m.syncLog()
+	behind := c.startMember(0, 0, m.disk)
+	addOtherCommits(behind.slots[0], c.transcripts[0])
+	require.False(t, behind.openSlot().HasCommitted())
+	require.Zero(t, behind.SetTip(c.tips[1], nil))
+	require.True(t, behind.openSlot().HasCommitted())
+}
+
+func TestRunningMemberReadsNoRoundForItsStamp(t *testing.T) {
+	c := newWindowChain(time.Second, 4)
+	for index := range uint64(8) {
+		c = c.extend(index%3, false)
+	}
+	m := c.startMember(0, 0, nil)
+	m.config.GetRound = func(height uint64) *chain.Round {
+		require.Equal(t, m.tip.Header.Height, height)
+		return c.rounds[height/2-1]
+	}
+	for index := 1; index < len(c.tips); index++ {
+		m.SetTip(c.tips[index], nil)
+		require.Equal(t, c.startMember(index, 0, nil).GetStamp(), m.GetStamp())
+	}
+}
+
+func TestOnlyDroppedRecordsOfTheWrittenScopePrecedeARound(t *testing.T) {
+	c := newWindowChain(time.Second, 1).extend(0, true).extend(0, true).extend(0, true).extend(0, false)
+	m, _, second := openTwoSlots(t, c)
+	m.syncLog()
+	require.True(t, second.Agreement.Nullify())
+	m.SetTip(c.tips[1], nil)
+	require.Empty(t, m.syncLog().Preceding, "the slot stays open")
+
+	require.True(t, c.rounds[2].Header.IsHandover())
+	require.True(t, commitTo(enterSealHeight(m.State, c.tips[3], nil, m), 4))
+	m.SetTip(c.tips[4], nil)
+	require.Empty(t, m.syncLog().Preceding, "the log on disk is of the previous committee")
 }
