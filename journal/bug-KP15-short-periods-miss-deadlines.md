@@ -1,8 +1,8 @@
 # KP15: periods of a few seconds miss deadlines
 
-- **State:** partly fixed. Rounds overlap, and their deadline is 5 s. Faulty members can still cause a backlog, and then late or skipped rounds, if every led price height takes longer than the period: below about 1 s over five regions.
+- **State:** partly fixed. Rounds overlap, and their deadline is 5 s. Faulty members can still cause a backlog, and then late or skipped rounds, if every led price height takes longer than the period: below about 1 s over five regions. The round after a handover starts only once that is published, so it is late if both take over 3 s.
 - **Found by:** `oracle-check` and the lab, run by a model
-- **Test:** `TestShortCrashUnderAttackLeavesNoBacklog`, `TestEquivocationAndBadRevealsMissNoDeadlineAtTwoSeconds`, `TestShortOutageSkipsNoRound` (`internal/faulttest/sim`)
+- **Test:** `TestShortCrashUnderAttackLeavesNoBacklog`, `TestEquivocationAndBadRevealsMissNoDeadlineAtTwoSeconds`, `TestShortOutageSkipsNoRound`, and the expected failure `TestKnownRoundAfterAnAttackedHandoverIsLate` (`internal/faulttest/sim`)
 
 **Symptom.** At a period of 2 s with two faulty members of ten, a crash of 1.6 s made up to ten rounds in a row late.
 With round trips of 320 ms, 3 of 10 members that equivocate and send bad reveals make 11 of 12 rounds late or skipped, without any outage.

@@ -81,7 +81,17 @@ func (s *simulation) findRoundAfterDeadline(at time.Duration) uint64 {
 func (s *simulation) mayAwaitRestart(round uint64) bool {
 	firstRound := max(s.beyondBudgetRound, s.resumeRound+uint64(s.genesis.WindowSize()), s.getFirstCommonRound())
 	return s.config.Deadline != 0 && s.hasByzantineNodes() && s.wasDueRoundFenced &&
-		round <= firstRound+uint64(maxRestartDelay/s.config.Period)
+		round <= firstRound+uint64(maxRestartDelay/s.config.Period) && !s.isUndelayed(round)
+}
+
+// isUndelayed reports whether round is served everywhere, and no restart was decided from one deadline before its sample on.
+func (s *simulation) isUndelayed(round uint64) bool {
+	published := s.result.FindRound(round)
+	return published != nil &&
+		!slices.ContainsFunc(s.listHealthyNodes(isAnyNode), func(n *node) bool { return n.disk.getLatestRound() < round }) &&
+		!slices.ContainsFunc(s.result.Restarts, func(restart RestartResult) bool {
+			return restart.DecidedAt+s.config.Deadline > published.SampledAt
+		})
 }
 
 // getFirstCommonRound treats the launch like the end of a fault, if rounds overlap: it takes about a period to connect.

@@ -204,3 +204,10 @@ func TestFenceCoversRoundsThatWereTickedAfterAClockCorrection(t *testing.T) {
 	}
 	require.Equal(t, 4, runAttack(t, config).DiskFaultCount)
 }
+
+// In this seed, one batch of messages has the proof of a restart, and then the sync response with its base.
+func TestRestartProofBeforeItsSyncedBaseTruncatesNothing(t *testing.T) {
+	t.Parallel()
+	config := sim.GenerateWithPeriod(7001953, 0, time.Second)
+	require.NotEmpty(t, runAttack(t, &config).Restarts)
+}

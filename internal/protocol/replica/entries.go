@@ -111,25 +111,13 @@ func (r *Replica) sampleAndCommit(h *height) {
 		h.startAt = max(h.startAt, r.pacer.GetCollectionStart())
 	}
 	if h.followsTip {
-		// A timely member may still be fetching the tip. A round that faster clocks have started early has time for the whole fetch.
+		// A round that faster clocks have started early has time for the whole fetch of the tip.
 		earlyStartAt := min(h.enteredAt+r.members.Timing.HandoverCatchUp, r.pacer.GetScheduledStart(h.round, r.wall))
-		h.startAt = max(h.startAt, h.enteredAt+r.getCatchUpTime(), earlyStartAt)
+		h.startAt = max(h.startAt, earlyStartAt)
 	}
+	h.startAt = max(h.startAt, r.findCatchUpEnd(h))
 	r.members.SendToMembers(r.members.Others, wire.NewEntryMessage(h.number, h.signing.GetOwnEntry()))
 	h.reportEvent(EventEntry, "")
-}
-
-// getCatchUpTime returns how long a timely member may need to fetch the tip, whose pairs a handover may have replaced.
-func (r *Replica) getCatchUpTime() time.Duration {
-	pairCount := len(r.members.Committee.Pairs)
-	if r.tipRound != nil {
-		pairCount = max(pairCount, len(r.tipRound.Results))
-	}
-	catchUpTime := r.members.Timing.GetCatchUpTime(len(r.members.Peers), pairCount)
-	if r.tip.Header.IsHandover() {
-		return max(catchUpTime, r.members.Timing.HandoverCatchUp)
-	}
-	return catchUpTime
 }
 
 // freezeOrRepairEntries freezes the pool when the collector says so, and requests its missing entries until then.

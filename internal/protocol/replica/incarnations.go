@@ -38,7 +38,8 @@ type incarnations struct {
 }
 
 func (i *incarnations) noteDecision(decision *restart.Ballot, isLinked bool) {
-	if decision.Incarnation >= i.proven {
+	keepsLinked := i.decision != nil && i.isLinked && !isLinked
+	if decision.Incarnation > i.proven || decision.Incarnation == i.proven && !keepsLinked {
 		i.proven, i.decision, i.isLinked = decision.Incarnation, decision, isLinked
 	}
 }
@@ -171,12 +172,18 @@ func (r *Replica) applyRestartDecision() bool {
 	case len(r.output.Rounds) > 0:
 		r.clock.WakeAt = r.clock.Now
 		return false
-	case state.isLinked:
+	// A sync response may have stored the base since the proof arrived.
+	case state.isLinked || r.hasHeader(&decision.Base.Header):
 		return r.adoptBase(decision)
 	default:
 		state.decision = nil
 		return r.leaveDroppedBranch(&decision.Base.Header)
 	}
+}
+
+func (r *Replica) hasHeader(header *chain.Header) bool {
+	stored := r.readRound(header.Height)
+	return stored != nil && stored.Header.Hash() == header.Hash()
 }
 
 // adoptBase makes the base of decision the tip. The base is a stored round, or the child of one.

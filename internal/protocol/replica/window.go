@@ -119,6 +119,7 @@ func (r *Replica) isWaitingForParent(h *height) bool {
 
 // moveWindow follows the tip. It keeps the newest openCount slots.
 func (r *Replica) moveWindow(openCount int) {
+	r.catchUp.observeTip(&r.tip, r.clock.Now)
 	r.slots = slices.Delete(r.slots, 0, len(r.slots)-openCount)
 	if openCount > 0 {
 		r.setCurrentHeight()
@@ -126,6 +127,7 @@ func (r *Replica) moveWindow(openCount int) {
 	}
 	if r.signing.CanOpenSlot() {
 		r.openSlot().followsTip = true
+		r.catchUp.endAt = r.clock.Now + r.getCatchUpTime()
 	}
 }
 
