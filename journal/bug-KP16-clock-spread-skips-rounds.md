@@ -39,3 +39,4 @@ Ignoring the ticks of disconnected members, which reduced KP4, leaves the expect
 
 **Later.** With [overlapping rounds](overlap.md), the expected failure's case at 3 s passes, and is `TestClockSpreadSkipsNoLaterRoundAfterAnOutageAtThreeSeconds`. The same clocks still show the bug at 1 s.
 In 8 draws of the clocks at 1 s, an outage of 15 s was followed by 1 to 4 unpriced rounds and at most one gap, all within 3 s, and by none in the next minute.
+A handover to a committee whose clocks are 15 s faster skips about 10 rounds at 1 s, without any faulty member (`oracle-sim trace 7003608 --period 1s`).

@@ -80,8 +80,15 @@ func (s *simulation) findRoundAfterDeadline(at time.Duration) uint64 {
 // or a time beyond the budget has made necessary. At longer periods those waits fit in the period that recovery has.
 func (s *simulation) mayAwaitRestart(round uint64) bool {
 	firstRound := max(s.beyondBudgetRound, s.resumeRound+uint64(s.genesis.WindowSize()), s.getFirstCommonRound())
-	return s.config.Deadline != 0 && s.hasByzantineNodes() && s.wasDueRoundFenced &&
-		round <= firstRound+uint64(maxRestartDelay/s.config.Period) && !s.isUndelayed(round)
+	// A paused member stays connected, and counts as a signer like a faulty one.
+	hasPause := slices.ContainsFunc(s.config.Faults, func(fault Fault) bool {
+		_, isPause := fault.Effect.(Pause)
+		return isPause
+	})
+	// Among clocks over a period apart, the rounds that catch up afterwards can lose their prices (KP16).
+	isAffected := !s.isUndelayed(round) || s.config.MaxClockOffset > s.config.Period
+	return s.config.Deadline != 0 && (s.hasByzantineNodes() || hasPause) && s.wasDueRoundFenced &&
+		round <= firstRound+uint64(maxRestartDelay/s.config.Period) && isAffected
 }
 
 // isUndelayed reports whether round is served everywhere, and no restart was decided from one deadline before its sample on.
