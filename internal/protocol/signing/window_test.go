@@ -408,7 +408,7 @@ func TestRunningMemberReadsNoRoundForItsStamp(t *testing.T) {
 }
 
 func TestOnlyDroppedRecordsOfTheWrittenScopePrecedeARound(t *testing.T) {
-	c := newWindowChain(time.Second, 1).extend(0, true).extend(0, true).extend(0, true).extend(0, false)
+	c := newWindowChain(time.Second, 1).extend(0, true).extend(0, true).extend(0, true).extend(0, false).extend(0, false)
 	m, _, second := openTwoSlots(t, c)
 	m.syncLog()
 	require.True(t, second.Agreement.Nullify())
@@ -417,6 +417,7 @@ func TestOnlyDroppedRecordsOfTheWrittenScopePrecedeARound(t *testing.T) {
 
 	require.True(t, c.rounds[2].Header.IsHandover())
 	require.True(t, commitTo(enterSealHeight(m.State, c.tips[3], nil, m), 4))
-	m.SetTip(c.tips[4], nil)
+	require.True(t, commitTo(enterSealHeight(m.State, c.tips[4], nil, m), 5))
+	m.SetTip(c.tips[5], nil)
 	require.Empty(t, m.syncLog().Preceding, "the log on disk is of the previous committee")
 }
