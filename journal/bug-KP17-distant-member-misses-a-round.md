@@ -1,8 +1,8 @@
 # KP17: at short periods, a member misses a round that starts as its parent is published
 
-- **State:** partly fixed. Below 5 s, a commit no longer needs the parent. From 5 to about 20 s, faulty members can still leave a distant member out of a round that starts as its parent is published, if that round is late or honest clocks are over a period apart.
+- **State:** partly fixed. Below 5 s, a commit no longer needs the parent, but faulty members can exclude a member that they keep a whole window behind. From 5 to about 20 s, faulty members can still leave a distant member out of a round that starts as its parent is published, if that round is late or honest clocks are over a period apart.
 - **Found by:** a reviewer of the protocol (a model)
-- **Test:** `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, `TestMemberThatFetchesTheParentCountsInOverlappingRounds` (`internal/faulttest/sim`)
+- **Test:** `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, `TestMemberThatFetchesTheParentCountsInOverlappingRounds`, and the expected failure `TestKnownMemberThatLagsByTheWindowIsExcludedAt400Pairs` (`internal/faulttest/sim`)
 
 **Symptom.** In the simulator, at a period of 3 s and 160 ms one way, both new members missed their first round in 4 of 5 phases of a quorum's pause, without a faulty member.
 With clocks half a period off, faulty members that withhold the parent exclude a member from every second round.

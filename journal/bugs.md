@@ -33,7 +33,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KP14](bug-KP14-healthy-members-uncounted.md) | on machines, healthy members go uncounted | partly fixed. During a rolling upgrade or on a saturated core, a healthy member's report can still be left out. At 30 s and 400 pairs, a stall of up to 1 s costs a price in at most one round of 120. | `TestShortProcessStallsUnpriceAThinPairAtMostOnce`, and the expected failure `TestKnownShortProcessStallExcludesAMember` (`internal/faulttest/sim`) |
 | [KP15](bug-KP15-short-periods-miss-deadlines.md) | periods of a few seconds miss deadlines | partly fixed. Rounds overlap, and their deadline is 5 s. Faulty members can still cause a backlog, and then late or skipped rounds, if every led price height takes longer than the period: below about 1 s over five regions. The round after a handover starts only once that is published, so it is late if both take over 3 s. | `TestShortCrashUnderAttackLeavesNoBacklog`, `TestEquivocationAndBadRevealsMissNoDeadlineAtTwoSeconds`, `TestShortOutageSkipsNoRound`, and the expected failure `TestKnownRoundAfterAnAttackedHandoverIsLate` (`internal/faulttest/sim`) |
 | [KP16](bug-KP16-clock-spread-skips-rounds.md) | with honest clocks over a period apart, faulty members skip or unprice rounds | partly fixed. If honest clocks are over a period apart, faulty members can skip or unprice the first rounds after the launch or an outage. | `TestStepOfOneClockSkipsNoRoundAtAShortPeriod`, `TestRestartWithAFastClockSkipsNoRound`, and the expected failure `TestKnownClockSpreadSkipsRoundsAfterAnOutage` (`internal/faulttest/sim`) |
-| [KP17](bug-KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | partly fixed. Below 5 s, a commit no longer needs the parent. From 5 to about 20 s, faulty members can still leave a distant member out of a round that starts as its parent is published, if that round is late or honest clocks are over a period apart. | `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, `TestMemberThatFetchesTheParentCountsInOverlappingRounds` (`internal/faulttest/sim`) |
+| [KP17](bug-KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | partly fixed. Below 5 s, a commit no longer needs the parent, but faulty members can exclude a member that they keep a whole window behind. From 5 to about 20 s, faulty members can still leave a distant member out of a round that starts as its parent is published, if that round is late or honest clocks are over a period apart. | `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, `TestMemberThatFetchesTheParentCountsInOverlappingRounds`, and the expected failure `TestKnownMemberThatLagsByTheWindowIsExcludedAt400Pairs` (`internal/faulttest/sim`) |
 | [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. A member on 1 Mbit/s receives a missed round from most of its peers. Faulty members can cause repeated builds of a block, and with packet loss sometimes fail an honest leader. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/faulttest/sim`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/faulttest/sim`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`) (`cmd/oracle-sim`) |
 | [OP301](recovery-without-forensics.md) | The documented rolling restart unprices pairs | partly fixed. With `oracle ok-to-stop`, no pair lost its bounds in 136 rounds at 4,000 pairs, but up to 74 thin pairs lost their firm price. In one of 99 small runs, one pair had no price for a round, which is not traced. | `TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice` (`test`) |
 | [OP304](recovery-without-forensics.md) | A restart waits for absent members | open. A quorum that lacks a member waits 2 s for it after a power loss, which skips rounds at periods below 2 s. | None |

@@ -89,3 +89,25 @@ func TestKnownRoundAfterAnAttackedHandoverIsLate(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "KP15", violation)
 }
+
+// Larger reveals lengthen the fetch of a block, so node 0 falls over 2 s behind.
+func TestKnownMemberThatLagsByTheWindowIsExcludedAt400Pairs(t *testing.T) {
+	t.Parallel()
+	config, _ := newDistantMemberAttack(500*time.Millisecond, 0)
+	config.Committees[0].PairCount = 400
+	result, err := sim.Run(*config)
+	require.NoError(t, err)
+	var violation error
+	if result.Violation != nil {
+		require.Equal(t, sim.InvariantInclusion, result.Violation.Invariant)
+		violation = result.Violation
+	}
+	knownbug.ExpectFailure(t, "KP17", violation)
+}
+
+// In this seed, round 6 starts 120 ms after the late round 5, before the tick of node 3 for round 5 has reached the others.
+func TestMemberWhosePreviousTickIsInTransitIsAwaited(t *testing.T) {
+	t.Parallel()
+	config := sim.GenerateWithPeriod(9102296, 0, time.Second)
+	runAttack(t, &config)
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -42,13 +43,10 @@ func (r *Replica) findCatchUpEnd(h *height) time.Duration {
 		endAt = max(endAt, c.pendingAt+r.members.Timing.HandoverCatchUp)
 	}
 
-	// On schedule this wait is over. It matters if faulty ticks start rounds much less than a period apart.
-	for _, tip := range c.tips {
-		if tip.height+r.getWindowHeightCount() == h.number+1 {
-			endAt = max(endAt, tip.at+genesis.Period()*time.Duration(genesis.WindowSize())*2/5)
-		}
-	}
-	return endAt
+	// This matters if faulty ticks start rounds early, much less than a period apart. In late rounds it would keep up the backlog.
+	oldest := c.tips[slices.IndexFunc(c.tips, func(tip tipArrival) bool { return tip.height+r.getWindowHeightCount() > h.number })]
+	fetchedAt := oldest.at + genesis.Period()*time.Duration(genesis.WindowSize())*2/5
+	return max(endAt, min(fetchedAt, r.pacer.GetQuorumSampleTime(h.round, r.wall)))
 }
 
 // getCatchUpTime returns how long a timely member may need to fetch the tip, whose pairs a handover may have replaced.

@@ -168,7 +168,8 @@ func (r *Replica) findAwaitedMembers(h *height) chain.Bitmap {
 		return connected.Intersect(h.pool.Possible)
 	}
 	// A member's tick for this round can come after a quorum of commits, if its clock is slow.
-	awaited := r.members.FindResponsive(r.getParentRound(h))
+	// So can its ticks for the other open slots, if late rounds follow each other.
+	awaited := r.members.FindResponsive(r.tip.Header.Round)
 	if r.tip.Incarnation == r.tip.Header.Incarnation {
 		return awaited
 	}

@@ -353,6 +353,11 @@ func (p *Pacer) GetScheduledStart(round uint64, wall time.Time) time.Duration {
 	return startAt
 }
 
+// GetQuorumSampleTime returns when the own clock and those of a quorum have reached the sample time of round.
+func (p *Pacer) GetQuorumSampleTime(round uint64, wall time.Time) time.Duration {
+	return p.toMonotonic(round, wall) + p.findQuorumLag(getLatestOrigin)
+}
+
 // GetSampleTime returns when to sample, once the round has pulsed: on the own clock's schedule, but at
 // most one lead after the echo. Echoes follow the first pulse within one delay, and pulses within two.
 func (p *Pacer) GetSampleTime(wall time.Time) time.Duration {
