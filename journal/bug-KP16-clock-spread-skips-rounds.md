@@ -37,6 +37,6 @@ Ignoring the ticks of disconnected members, which reduced KP4, leaves the expect
 **Checks,** together with the fixes of KP8, KP15, KP17 and KP22. `make long` passed, as did 12,000 seeds of `oracle-sim run`, and `oracle-sim search` found nothing in 25,999 runs.
 `oracle-sim mutate` passed before the fix of KP22; it covers none of the changed files.
 
-**Later.** With [overlapping rounds](overlap.md), the expected failure's case at 3 s passes, and is `TestClockSpreadSkipsNoLaterRoundAfterAnOutageAtThreeSeconds`. The same clocks still show the bug at 1 s.
+**Later.** [Overlapping rounds](overlap.md) do not fix this. The expected failure passed on one intermediate build, by a change of timing alone.
 In 8 draws of the clocks at 1 s, an outage of 15 s was followed by 1 to 4 unpriced rounds and at most one gap, all within 3 s, and by none in the next minute.
 A handover to a committee whose clocks are 15 s faster skips about 10 rounds at 1 s, without any faulty member (`oracle-sim trace 7003608 --period 1s`).
