@@ -15,7 +15,12 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO131](bug-CO131-corrected-clock-counts-as-fast.md) | a corrected clock counts as fast until the observer restarts | partly fixed. A member whose clock stays over a period ahead reports no prices once the clocks of two thirds of the weight have each been that far ahead during that time. By reading, that ends with its correction or restart, or after 100 rounds for each further period of its lead. | `TestCorrectedClocksDoNotCountAsFast`, and the expected failure `TestKnownCorrectedClocksCountAsFastWhileTheOwnClockStaysAhead` (`internal/faulttest/sim`) |
 | [CO220](bug-CO220-own-clock-step-empties-a-report.md) | after a step of its own clock, a member reports no prices once | open. A member whose clock steps ahead by over a period reports no prices in the next round, which is `no_price` if the quorum needs that member. | expected failure: `TestKnownStepOfTheOwnClockEmptiesTheNextReport` (`internal/faulttest/sim`) |
 | [CO223](bug-CO223-delayed-statuses-hide-a-late-sample.md) | statuses that are all delayed hide a late sample | open. If every status since the members' start is delayed by over a period, a round can be priced from samples after its deadline. | expected failure: `TestKnownDelayOfEveryStatusSinceTheStartHidesALateSample` (`internal/faulttest/sim`) |
-| [CO300](leaders-under-attack.md) | One Byzantine member of 5% slows a LAN | open. The price age rose from about 150 ms to 600 to 1,150 ms on an overloaded machine. It is not traced. | None yet |
+| [CO300](overlap.md) | One Byzantine member of 5% slows a LAN | open. Each wait for a withheld entry lasts one unit, which has a floor of 220 ms. | None yet |
+| [CO311](review-overlap.md) | A handover to much faster clocks skips rounds | open. At 1 s, such a handover skipped 10 rounds without any fault. | `oracle-sim trace 7003608 --period 1s` |
+| [CO312](review-overlap.md) | Waits before each epoch boundary add up | open. With `epoch_rounds = 3` at 500 ms, faulty members skipped 5 rounds every 9 s. | `oracle-sim trace 9201384 --period 500ms` |
+| [CO313](review-overlap.md) | A lagging node stays behind | open. It happens while every honest peer has a gap just above its tip. | `oracle-sim trace 9402320 --period 1s` |
+| [CO314](review-overlap.md) | Untraced late rounds at short periods | open. About one random seed in 2,000 misses a deadline at 1 s, and one round at 4 s had no price after a clock step. | `oracle-sim trace 9500398 --period 1s` |
+| [CO315](review-overlap.md) | Work for restarts is not shared or bounded enough | open. By reading, a faulty peer can take every search of the stored restarts, and one step can read a whole gap. | None |
 | [HI8](bug-HI8-validator-lacks-the-base.md) | A validator whose checkpoint a restart has dropped lacks the base | open. Such a validator follows the restart only after `oracle restore`. | expected failure: `TestKnownValidatorWhoseCheckpointARestartHasDroppedNeedsARestore` (`internal/node`) |
 | [KE7](bug-KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | open. Proposed as an assumption: one of two seeds is fixed. A healthy market gives the same input: a move of the asset at a constant rate, with at most one wrong vendor. | `TestKnownActiveBooksFollowAFrozenRate` (`internal/feed`), `TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote` (`internal/feed`) |
 | [KE8](bug-KE8-freeze-before-sample.md) | vendors that freeze just before a sample outvote a move | open. Proposed as an assumption: a repeated move is fixed. Books that were updated within a second still ignore a threefold jump or a flapping vendor. A healthy market gives the same input: an outlier just before the sample. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestWildOutliersInOnePairLeaveBusyBooksPriced` (`internal/feed`) |
@@ -207,6 +212,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CO221](bug-CO221-one-network-evicts-handshakes.md) | empty connections from one /24 kept restarted members from connecting | fixed | `TestConnectionsOfOneNetworkEvictNoHandshakeOfAnother`, `TestStalledHandshakesRefuseNoNewAddressOfTheirNetwork` (`internal/p2p`) |
 | [CO222](bug-CO222-move-waits-for-a-retired-member.md) | moved members waited for a retired member of a past pending change | fixed | [the successor of HostMoveDoesNotWaitForTheMembersOfAPastPendingChange](replaced-tests-restarts.md) (`internal/protocol/replica`) |
 | [CO250](bug-CO250-copy-wins-after-a-host-crash.md) | a copy replaced its running original after other hosts had crashed | fixed | `TestOriginalKeepsItsConnectionWhileItPingsACrashedProcess` (`internal/p2p`) |
+| [CO310](review-overlap.md) | A node truncated a restart's base that it had synced with the restart's proof | fixed | `TestRestartProofBeforeItsSyncedBaseTruncatesNothing` (`internal/faulttest/sim`) |
 | [DA1](bug-DA1-prices-after-lost-disk.md) | old prices stay in full color on a node without rounds | fixed | "a node that has lost its rounds shows no earlier prices" (`sdk/typescript/test/dashboard`) |
 | [DA2](bug-DA2-chart-after-checkpoint.md) | the chart is empty after a start from a checkpoint | fixed | "the chart and the changes start at a node's first round" (`sdk/typescript/test/dashboard`) |
 | [DA3](bug-DA3-chart-of-another-pair.md) | a chart is shown under another pair's name | fixed | "a chart is never shown under another pair's name" (`sdk/typescript/test/dashboard`) |

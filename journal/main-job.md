@@ -20,6 +20,7 @@ All ran on one machine of 32 cores, which other tests shared. No run had a wrong
 | The same, while they paused | 35 | 3 s | 24 | 435 / 935 | 78,138 | **Passed** |
 | `market-crash-dispersed` | 110 to 130 | 6 s | 19 of 24 | 4,488 / 19,440 | 359,180 | 15 missed deadlines |
 | The same, as they resumed | 35 to 70 | 5 s | 24 | 972 / 4,655 | 178,852 | 5 nodes served one round 0.6 s late |
+| `upgrade-freeze-hour` | 25 to 200 | 29 s at most | 128 of 128 | 946 / 18,627 | 14,144 | `inclusion`: one pair of round 3, the first after the upgrade. Not traced. No deadline was missed |
 
 All these runs precede the second fix of [SO281](bug-SO281-same-dispersed-vendors.md#a-second-cause), which changed only the dispersed crash in simulation. With 16 validators, both crash scenarios passed. No limit of these three scenarios was changed. One criterion was, [for a reason of its own](lab-measurement.md#criteria-that-real-restarts-and-overload-corrected).
 
