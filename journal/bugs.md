@@ -22,7 +22,6 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO314](review-overlap.md) | Untraced late rounds at short periods | open. About one random seed in 2,000 misses a deadline at 1 s, and one round at 4 s had no price after a clock step. | `oracle-sim trace 9500398 --period 1s` |
 | [CO315](review-overlap.md) | Work for restarts is not shared or bounded enough | open. By reading, a faulty peer can take every search of the stored restarts, and one step can read a whole gap. | None |
 | [HI8](bug-HI8-validator-lacks-the-base.md) | A validator whose checkpoint a restart has dropped lacks the base | open. Such a validator follows the restart only after `oracle restore`. | expected failure: `TestKnownValidatorWhoseCheckpointARestartHasDroppedNeedsARestore` (`internal/node`) |
-| [KE7](bug-KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | open. Proposed as an assumption: one of two seeds is fixed. A healthy market gives the same input: a move of the asset at a constant rate, with at most one wrong vendor. | `TestKnownActiveBooksFollowAFrozenRate` (`internal/feed`), `TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote` (`internal/feed`) |
 | [KE8](bug-KE8-freeze-before-sample.md) | vendors that freeze just before a sample outvote a move | open. Proposed as an assumption: a repeated move is fixed. Books that were updated within a second still ignore a threefold jump or a flapping vendor. A healthy market gives the same input: an outlier just before the sample. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestWildOutliersInOnePairLeaveBusyBooksPriced` (`internal/feed`) |
 | [KE20b](bug-KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`) |
 | [KE21](bug-KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | open. The report has bounds around the market, but is not firm. A fast clock still dates orders too early. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
@@ -67,6 +66,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [KE3](bug-KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | assumption. The random case is fixed, and the age shows the rest. A healthy market gives the same input: one busy book and two quiet ones at a constant price. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE5](bug-KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | assumption. The age shows the silence. A healthy market gives the same input: a quiet pair between two orders. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE6](bug-KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | assumption. A healthy market gives the same input: two timely vendors, a right clock, and one wrong vendor. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE7](bug-KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | assumption. The case of a rate's last vendor is fixed. Two vendors that freeze a rate while their converted books go on look like a move of the asset with one wrong vendor. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, and the expected failure `TestKnownActiveBooksFollowAFrozenRate` (`internal/feed`) |
 | [KE9](bug-KE9-outvoted-vendor-ignored.md) | a vendor that is wrong on many pairs cannot show a real move | assumption. The case has no firm price, but its bounds miss the market. A healthy market gives the same input: two quiet books beside a vendor that stays wrong. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE11](bug-KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | assumption. Dispersed venues are fixed, except SO281. A healthy market gives the same input: two right vendors and a wrong one, or no move after the last trade. | `TestBoundsCoverDispersedVenues` (`internal/feed`), `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestKnownLastTradesMissALaterMove` (`internal/feed`) |
 | [KE12](bug-KE12-early-round-looks-fresh.md) | A round that was certified early later looked fresh to the SDKs | assumption. A round that was certified early has the bytes of a timely one. | `TestEarlyRoundIsFreshForANewClientOnlyAtItsDate` (`client`) |

@@ -27,3 +27,5 @@ An independent model-made [review](review-bounds-and-restarts.md) has checked th
 - What remains of KE8 had no expected failure. It is now `TestKnownBooksThatHaveJustFrozenIgnoreAThreefoldFall`.
 - `TestHistoryIsSavedBetweenRounds` still forbids a save during a round, and `TestPostponedSaveIsNoEvidence` still starts from a file that is five minutes old. Both are as strict as before.
 - The coverage limits of SO280 and the safety model remain weaker. No limit on a wrong price was raised.
+
+[The fixes of three wrong firm prices](wrong-firm-prices.md) list the tests that they changed.

@@ -133,7 +133,7 @@ func (s *snapshot) listConversionWarnings() (warnings []string) {
 		case rate.Estimate == 0:
 			problem = fmt.Sprintf("has no price (%s), so no quote is converted by it", rate.Outcome)
 		case rate.IsContinued:
-			problem = fmt.Sprintf("depends on %s, which may continue it only near its last agreed value, and not after a restart",
+			problem = fmt.Sprintf("depends on %s, which may continue it only near its last agreed value, for 4 minutes or until a restart",
 				vendorNames)
 		case rate.SharedVendors != 0:
 			problem = fmt.Sprintf("depends on %s, so all quotes converted by it count as one vote of that vendor; add a source of %s",

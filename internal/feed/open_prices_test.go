@@ -141,22 +141,6 @@ func findPriceError(price chain.Price, expected float64) error {
 	return nil
 }
 
-// One of two vendors of the rate fails, and USDT falls to 0.9 while X stays at 100. The other holds the rate at 1, and derives its
-// direct quote from the converted books. A rise of X to 111.1 at a constant rate is the same input.
-func TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		getRate := func(elapsed time.Duration) float64 { return interpolate(1, 0.9, 2*time.Minute, gapStep, elapsed) }
-		direct := newDirectVendor(func(elapsed time.Duration) bookMap {
-			return bookMap{"USDT-USD": newStreamQuote(1, elapsed), "X-USD": newStreamQuote(100/getRate(elapsed), elapsed)}
-		})
-		converted := scriptedVendor{isConverted: true, getBooks: func(elapsed time.Duration) bookMap {
-			return bookMap{"X-USDT": newStreamQuote(100/getRate(elapsed), elapsed)}
-		}}
-		s := startScriptedTest(t, direct, failAfter(time.Minute, direct), converted, converted)
-		knownbug.ExpectFailure(t, "KE7", findPriceError(s.sampleUntil(3*time.Minute), 100))
-	})
-}
-
 // Three venues are 2% apart, and the lowest has the true price. If the central one has it, the input is the same.
 func TestBoundsCoverDispersedVenues(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -35,7 +35,7 @@ func TestOneVendorContinuesARateOnlyNearTheLastAgreement(t *testing.T) {
 		expected          float64
 	}{
 		"small move":                      {serveDirect(100.2, 1.002), serveTether(100), 100.2},
-		"crash":                           {serveDirect(80, 1), serveTether(80), 80},
+		"crash":                           {serveDirect(80, 1), serveTether(80), 0},
 		"consistent lie of the vendor":    {serveDirect(101, 1.01), serveTether(100), 0},
 		"stuck rate, right direct quote":  {serveDirect(100, 1), serveTether(111), 0},
 		"depeg that one vendor only sees": {serveDirect(100, 0.9), serveTether(111.1), 0},
@@ -53,6 +53,11 @@ func TestOneVendorContinuesARateOnlyNearTheLastAgreement(t *testing.T) {
 				require.Equal(t, []string{"BTC-USD"}, f.Inspect().ListFragilePairs())
 				require.Equal(t, 1.0, f.countFragilePairs())
 				requireRounds(t, f, "BTC-USD", test.expected, test.expected)
+				if name == "crash" {
+					// A rise of USDT to 1.25, which the last vendor of the rate hides, is the same input.
+					requireBounds(t, f, 80, 2700)
+					requireBounds(t, f, 100, 2700)
+				}
 			})
 		})
 	}

@@ -56,7 +56,8 @@ func (r *Rate) FuseRate(limits PairLimits, last Agreement) Agreement {
 	return last
 }
 
-// continueRate lets one vendor bound a rate. While all later books are near last, that counts as the second vendor.
+// continueRate lets one vendor bound a rate. While all later books are near last, that counts as the second vendor,
+// for as long as a quote would be evidence. r is then as old as last or r.ImpliedAt.
 func (r *Rate) continueRate(last Agreement) {
 	r.limits.MinSources = 1
 	r.Result, r.SharedVendors = r.combineTerms(), r.Vendors
@@ -66,8 +67,10 @@ func (r *Rate) continueRate(last Agreement) {
 			continued = continued.computeHull(t.book)
 		}
 	}
-	if last.confirmedAt != 0 && continued.getWidth() <= last.bounds.getWidth()*(1+r.limits.Tolerance) {
+	isRecent := last.confirmedAt != 0 && r.Now.Sub(last.confirmedAt) <= defaultMaxLiveSilence
+	if isRecent && continued.getWidth() <= last.bounds.getWidth()*(1+r.limits.Tolerance) {
 		r.bounds, r.confirmedAt, r.SharedVendors, r.IsContinued = continued, last.confirmedAt, 0, true
+		r.Age = max(r.Age, r.Now.Sub(max(last.confirmedAt, r.ImpliedAt)))
 	}
 }
 
@@ -130,8 +133,12 @@ func (r *Rate) computeMoves(since Instant, includesNarrowing bool, maxMove float
 	return moves.computeIntersection(interval{maxMove, maxMove})
 }
 
+// canBeConfirmedBy reports whether t is a direct quote that is independent of r. That of the last vendor of r is not.
+func (r *Rate) canBeConfirmedBy(t *Term) bool {
+	return t.rate == nil && (r.limits.MinSources > 1 || t.Vendors&r.Vendors == 0)
+}
+
 // FindImpliedAt returns Rate.ImpliedAt for the pair of the last FuseTerms.
-// The last vendor of a rate cannot confirm it with its own direct quote.
 func (f *Fusion) FindImpliedAt(rate *Rate) (impliedAt Instant) {
 	for convertedIndex := range f.Terms {
 		converted := &f.Terms[convertedIndex]
@@ -140,8 +147,7 @@ func (f *Fusion) FindImpliedAt(rate *Rate) (impliedAt Instant) {
 		}
 		for directIndex := range f.Terms {
 			direct := &f.Terms[directIndex]
-			isIndependent := direct.rate == nil && direct.Vendors&converted.Vendors == 0 &&
-				(rate.limits.MinSources > 1 || direct.Vendors&rate.Vendors == 0)
+			isIndependent := rate.canBeConfirmedBy(direct) && direct.Vendors&converted.Vendors == 0
 			if isIndependent && f.bounds.computeHull(converted.bounds).computeHull(direct.bounds).getWidth() <= maxImpliedRateRatio {
 				impliedAt = max(impliedAt, min(converted.getConfirmedAt(), direct.getConfirmedAt()))
 			}

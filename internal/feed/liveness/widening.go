@@ -122,12 +122,12 @@ func (t *Term) mayBeReplicas(other *Term, tolerance float64) bool {
 }
 
 // findUnconfirmedRateMoves returns the range of t if its moves since the last confirmation of its rate were moves of that rate,
-// as far as the direct books allow.
+// as far as the independent direct books allow.
 func (f *Fusion) findUnconfirmedRateMoves(t *Term, own interval) interval {
 	outward, _ := t.measureSides(max(t.rate.confirmedAt, t.rate.ImpliedAt))
 	bounds := own.multiplyBy(outward)
 	for index := range f.Terms {
-		if other := &f.Terms[index]; other.rate == nil && other.State == StateLive {
+		if other := &f.Terms[index]; t.rate.canBeConfirmedBy(other) && other.State == StateLive {
 			bounds = bounds.computeIntersection(other.book)
 		}
 	}

@@ -1,0 +1,28 @@
+# Wrong firm prices that were kept for their share
+
+A model-made [review](review-bounds-and-restarts.md) showed that KE7, KE8 and SO211 give wrong firm prices by default, and that wide bounds or an honest age
+would be right in the equal run too. Each rule had been kept because its fix costs firm prices. No share justifies a wrong price, so they are fixed.
+
+Each fix was measured alone, in virtual time, with `TestNetworkAccuracy` (120 members, seed 880001, 2,000 results). [A patch](variants/feed-cost-scenarios.patch) adds the scenarios that
+it lacks. No run had a wrong firm price.
+
+## The last vendor of a rate (KE7)
+
+A rate's last agreement counted as its second vendor without a time limit, and the last vendor's own direct book bounded the converted quotes.
+Now that book neither implies the rate nor bounds them (`canBeConfirmedBy`), the rate has the agreement's age, and the agreement expires after 4 minutes, as any evidence does.
+
+In `rate_outage`, four of ten vendors are converted, one direct vendor freezes, and the market falls. The same five vendors then have one vendor of the rate.
+
+| Rule | Firm | Bounded | Same five: firm | Bounded | Missed liquidations |
+|---|--:|--:|--:|--:|--:|
+| Before | 96.65% | 100% | 85.00% | 99.00% | 122 |
+| Independent direct books, and an age without a limit | 75.70% | 100% | 36.70% | 59.65% | 71,575 |
+| **The same, and expiry after 4 minutes** | 96.50% | 100% | 36.50% | 52.20% | 71,575 |
+
+The depeg scenario is unchanged. The cost for a committee whose members all share two vendors of a rate is large, and the manual now asks for three.
+
+The review had proposed the age alone. That leaves the test's price firm and 11% off for 4 minutes. The second row was a surprise: few members have an old rate,
+but a certified bound has the age of the oldest among its narrowest majority, so a few narrow and old reports remove firm prices. With the expiry no honest member sends those.
+
+**Changed tests.** `TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote` is now the regular `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`.
+The case `crash` of `TestOneVendorContinuesARateOnlyNearTheLastAgreement` required a firm 80. It now requires bounds that contain 80 and 100, because a hidden rise of the rate is the same input.
