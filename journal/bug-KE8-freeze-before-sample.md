@@ -1,8 +1,8 @@
 # KE8: vendors that freeze just before a sample outvote a move
 
-- **State:** open, by an independent model-made [review](review-bounds-and-restarts.md). Two books that froze a second ago ignore a threefold fall at the right vendor, and the price is firm. The same input with an outlier is not healthy, and wide bounds would be right in both.
+- **State:** [fixed](wrong-firm-prices.md#a-crash-just-after-a-freeze-ke8). Two books that froze a second ago ignored a threefold fall at the right vendor, and the price was firm. A vendor whose errors were refuted within 4 minutes is still ignored, which is the assumption of [KE9](bug-KE9-outvoted-vendor-ignored.md).
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestKnownBooksThatHaveJustFrozenIgnoreAThreefoldFall`, `TestWildOutliersInOnePairLeaveBusyBooksPriced`
+- **Test:** `TestBooksThatHaveJustFrozenCoverAThreefoldFall`, `TestReversalsOfARightWideBookHideNoFallAfterAFreeze`, `TestWildOutlierInOnePairUnpricesBusyBooksOnlyUntilTheirNextOrders`
 
 Supporters now need a new order since the dissent. Without the two exemptions, one vendor with wild outliers unprices the network.
 

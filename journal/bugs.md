@@ -22,7 +22,6 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO314](review-overlap.md) | Untraced late rounds at short periods | open. About one random seed in 2,000 misses a deadline at 1 s, and one round at 4 s had no price after a clock step. | `oracle-sim trace 9500398 --period 1s` |
 | [CO315](review-overlap.md) | Work for restarts is not shared or bounded enough | open. By reading, a faulty peer can take every search of the stored restarts, and one step can read a whole gap. | None |
 | [HI8](bug-HI8-validator-lacks-the-base.md) | A validator whose checkpoint a restart has dropped lacks the base | open. Such a validator follows the restart only after `oracle restore`. | expected failure: `TestKnownValidatorWhoseCheckpointARestartHasDroppedNeedsARestore` (`internal/node`) |
-| [KE8](bug-KE8-freeze-before-sample.md) | vendors that freeze just before a sample outvote a move | open. Proposed as an assumption: a repeated move is fixed. Books that were updated within a second still ignore a threefold jump or a flapping vendor. A healthy market gives the same input: an outlier just before the sample. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestWildOutliersInOnePairLeaveBusyBooksPriced` (`internal/feed`) |
 | [KE20b](bug-KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`) |
 | [KE21](bug-KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | open. The report has bounds around the market, but is not firm. A fast clock still dates orders too early. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
 | [KE22](bug-KE22-healthy-coverage.md) | healthy pairs miss 99.9% priced | open. A pair with one narrow book now has bounds, but no firm price; one without recent orders at two vendors has no estimate. | `TestThreeHealthyVendorsBoundEveryPair` (`internal/market`), `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`) |
@@ -231,6 +230,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [KE1](bug-KE1-crash-forgets-move.md) | a kill loses a move that is not saved | fixed | `TestMoveThatACrashForgetsIsOutvotedForAtMostFourMinutes` (`internal/feed`) |
 | [KE2](bug-KE2-misdated-move.md) | a fast clock dates a move too early | fixed | `TestMoveThatAClockErrorMisdatesIsOutvotedForAtMostFourMinutes` (`internal/feed`) |
 | [KE4](bug-KE4-wrong-vendor-in-wide-books.md) | one wrong vendor beside wide books moves a report by over 50 bps | fixed | `TestOneWrongVendorMovesNoPriceBy50Bps` (`internal/feed`) |
+| [KE8](bug-KE8-freeze-before-sample.md) | vendors that freeze just before a sample outvote a move | fixed. A third vendor with recent refuted errors is KE9. | `TestBooksThatHaveJustFrozenCoverAThreefoldFall`, `TestReversalsOfARightWideBookHideNoFallAfterAFreeze`, `TestWildOutlierInOnePairUnpricesBusyBooksOnlyUntilTheirNextOrders` (`internal/feed`) |
 | [KE10](bug-KE10-transient-price.md) | two books freeze at a price between two polls | fixed | `TestBooksThatFrozeAtATransientPriceDoNotOutvoteABusyOne` (`internal/feed`) |
 | [KE14](bug-KE14-forged-run-stays-served.md) | a stored run of forged rounds stayed served, and could not be repaired | fixed. Every read compares the header with its leaf. | `TestForgedRunBeforeADamagedRoundIsNotServed` (`internal/store`) |
 | [KE15](bug-KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | fixed in format 2. An endpoint without a proof of descent serves no price. | `TestOtherBranchServesNoPriceWithoutItsProof` (`client`) |

@@ -26,3 +26,27 @@ but a certified bound has the age of the oldest among its narrowest majority, so
 
 **Changed tests.** `TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote` is now the regular `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`.
 The case `crash` of `TestOneVendorContinuesARateOnlyNearTheLastAgreement` required a firm 80. It now requires bounds that contain 80 and 100, because a hidden rise of the rate is the same input.
+
+## A crash just after a freeze (KE8)
+
+A current quote ignored any jump by a factor over 3. That exemption is deleted: only errors that later orders have refuted now excuse a vendor.
+This also closes a crash in all pairs at once, which had passed as outliers in 8 pairs. That count needs narrow bounds, which frozen books had only through the exemption.
+
+A second case turned up on reading. The reversals of a right but wide book made it erratic, so two books that had just frozen ignored its fall of 15%.
+Only the reversals of books narrower than the step of 50 bps count now.
+
+| Scenario | Firm before | After | Bounded before | After |
+|---|--:|--:|--:|--:|
+| The freeze, with outliers | 88.25% | 88.00% | 100% | 99.65% |
+| The same at real update rates | 79.90% | 79.70% | 99.65% | 99.45% |
+
+With the same five vendors those shares are unchanged, as are all other scenarios.
+
+| Not chosen | Result |
+|---|---|
+| Also delete the exemption of an erratic vendor | One noisy or flapping vendor unprices a busy pair (10 of 10 rounds for a flapping one), and five more tests of firm prices fail. A wrong vendor beside two frozen ones exceeds the tolerated faults (KE9) |
+| [Also delete the rule for outliers in 8 pairs](variants/feed-without-outlier-rule.patch) | One vendor with wild outliers removes bounds, and two more tests fail. The crash in all pairs is covered without it |
+
+**Changed tests.** `TestKnownBooksThatHaveJustFrozenIgnoreAThreefoldFall` is now the regular `TestBooksThatHaveJustFrozenCoverAThreefoldFall`.
+`TestWildOutliersInOnePairLeaveBusyBooksPriced` required 5 firm rounds of 5. Its successor, `TestWildOutlierInOnePairUnpricesBusyBooksOnlyUntilTheirNextOrders`, has 3 of 5 for that input,
+which is a crash after a freeze until the vendor is erratic. It has 5 of 5 if an order follows the outlier.

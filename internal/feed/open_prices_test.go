@@ -104,21 +104,6 @@ func checkAmbiguousInput(t *testing.T, bugID string, getQuote ambiguousInput) {
 	}
 }
 
-// Two busy books freeze a second before the sample, and the price then falls to 30. An outlier of the third vendor is the same input.
-func TestKnownBooksThatHaveJustFrozenIgnoreAThreefoldFall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const frozenAt = ambiguousFaultAt - time.Second
-		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
-			if vendorIndex == 2 {
-				return newStreamQuote(interpolate(100, 30, frozenAt, 1, elapsed), elapsed)
-			}
-			return newStreamQuote(100, min(elapsed, frozenAt))
-		})
-		knownbug.ExpectFailure(t, "KE8", findPriceError(g.sampleAt(ambiguousFaultAt), 30))
-		requirePrice(t, 0, g.sampleAt(ambiguousFaultAt+time.Second))
-	})
-}
-
 // Two quiet books freeze before a fall to 85, and then send one error of 10 bps.
 func TestSmallErrorWithTheSameSizesOutvotesNoFall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -158,25 +158,6 @@ func TestRateContinuesAfterTheFailureOfItsWideBook(t *testing.T) {
 	})
 }
 
-// The outliers start 0.5 s before each sample, after the last order of the others. A crash just after their freeze is the same input.
-func TestWildOutliersInOnePairLeaveBusyBooksPriced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		busy := newDirectVendor(func(elapsed time.Duration) bookMap {
-			return bookMap{"X-USD": newStreamQuote(100, (elapsed + 750*time.Millisecond).Truncate(time.Second))}
-		})
-		wild := newDirectVendor(func(elapsed time.Duration) bookMap {
-			if elapsed > time.Second && (elapsed+500*time.Millisecond)%gapPeriod < time.Second {
-				return bookMap{"X-USD": newStreamQuote(map[bool]float64{false: 0.1, true: 1e5}[elapsed > 100*time.Second], elapsed)}
-			}
-			return bookMap{"X-USD": newStreamQuote(100, elapsed)}
-		})
-		s := startScriptedTest(t, busy, busy, wild)
-		for round := range time.Duration(5) {
-			requirePrice(t, 100, s.sampleUntil((round+1)*gapPeriod))
-		}
-	})
-}
-
 func findAbstention(price chain.Price) error {
 	if price == chain.NoPrice {
 		return errors.New("the report is an abstention")

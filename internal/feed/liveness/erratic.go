@@ -22,10 +22,11 @@ func (t *Term) canRefute(other *Term, movedAt Instant) bool {
 }
 
 // isErratic reports whether other has refuted many reversals of t. Such a vendor always has a move that other has yet to refute.
+// Only narrow books count, because a wide one can reverse by minStepRatio and still contain the true price.
 func (t *Term) isErratic(other *Term, orderedAt Instant) bool {
 	var reversalCount int
 	for index := range t.moves.reversals {
-		if t.moves.reversals[index].isRefutedBy(other, orderedAt) {
+		if reversal := &t.moves.reversals[index]; 1+2*reversal.halfSpread < minStepRatio && reversal.isRefutedBy(other, orderedAt) {
 			reversalCount++
 		}
 	}

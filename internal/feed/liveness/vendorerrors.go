@@ -100,10 +100,10 @@ func (e *ErrorTally) FindVendorErrors() (found VendorErrors) {
 // isDispersed reports whether the venues differ in many pairs, so that those which agree in one may do so by chance.
 func (e VendorErrors) isDispersed() bool { return e[errorDisagreement] != 0 }
 
-// isVendorError reports whether the move of other that contradicts t is an outlier or noise. That takes a current t, or the same
-// error in many pairs. Otherwise one broken vendor would widen every pair that it lists.
+// isVendorError reports whether the move of other that contradicts t is an outlier or noise. That takes errors of its vendor
+// which later orders have refuted: in many pairs, or for a current t in this one. Otherwise t may have frozen just before a crash.
 func (f *Fusion) isVendorError(t, other *Term, since Instant, isCurrent bool) bool {
-	if (isCurrent || other.Vendors&^f.VendorErrors[errorOutlier] == 0) && other.isOutlierFrom(t) {
+	if other.Vendors&^f.VendorErrors[errorOutlier] == 0 && other.isOutlierFrom(t) {
 		return true
 	}
 	return isCurrent && other.isErratic(t, since) || other.Vendors&^f.VendorErrors[errorNoise] == 0 &&
