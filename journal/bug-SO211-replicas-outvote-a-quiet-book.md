@@ -1,8 +1,8 @@
 # SO211: frozen replicas outvote a quiet book after a start without history
 
-- **State:** open, by an independent model-made [review](review-bounds-and-restarts.md). Two frozen vendors beside a right one set a firm price 20% off. The same input with a wrong vendor is not healthy, and wide bounds would be right in both.
+- **State:** [fixed](wrong-firm-prices.md#replicas-at-a-first-start-so211). Two frozen vendors beside a right one set a firm price 20% off.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestKnownFrozenReplicasOutvoteAsManyRightBooks`
+- **Test:** `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks`
 
 The rest of SO110: 100 for 80. Its rule applied only against a vendor with more distinct books. For its first 4 minutes, a quote now outvotes an initial dissent only with 9 books, or with exactly as many as the dissenter and no repetition. That widens SO143 to a wrong vendor that is quieter than the others.
 

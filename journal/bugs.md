@@ -46,7 +46,6 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO137](bug-SO137-depeg-without-a-rate-unprices.md) | a depeg with wide books unprices quiet direct pairs | open. It has returned with interval fusion, which does not net the moves of a wide rate and its converted book. The report has bounds around the market, but is not firm. | `TestKnownDepegOfAWideRateWidensQuietDirectBooks` (`internal/feed`) |
 | [SO142](bug-SO142-backdated-entries-unprice.md) | backdated entries of one polled vendor unprice quiet books | open. A backdated error in the final poll still causes an abstention. | `TestKnownBackdatedErrorInTheFinalPollUnpricesQuietBooks` (`internal/feed`) |
 | [SO143](bug-SO143-wrong-vendor-at-a-first-start.md) | a vendor that is wrong from a first start unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownVendorThatIsWrongFromTheStartUnpricesQuietBooks` (`internal/feed`) |
-| [SO211](bug-SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | open. Proposed as an assumption: a healthy market gives the same input: two right vendors and a wrong one, each with three orders. | `TestKnownFrozenReplicasOutvoteAsManyRightBooks` (`internal/feed`) |
 | [SO213](bug-SO213-flicker-of-both-sides.md) | a wide book whose sides both flicker unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerOfBothSidesUnpricesQuietBooks` (`internal/feed`) |
 | [SO272](bug-SO272-return-after-a-step-unprices-quiet-books.md) | a wide book that returns after a step unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks` (`internal/feed`) |
 | [SO274](bug-SO274-flicker-near-the-price-unprices-quiet-books.md) | a flicker near the price unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerNearThePriceUnpricesQuietBooks` (`internal/feed`) |
@@ -482,6 +481,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SO208](bug-SO208-gap-of-a-wide-book.md) | a gap of a wide book unprices quiet books | fixed | `TestGapOfABookThatStaysWideLeavesQuietBooksPriced` (`internal/feed`) |
 | [SO209](bug-SO209-overdue-book-unprices-busy-books.md) | one overdue book unprices busy books that overlap it | fixed | `TestOverdueBookLeavesBusyBooksPriced` (`internal/feed`) |
 | [SO210](bug-SO210-move-between-polls-beside-a-wrong-vendor.md) | a move between polls beside one wrong vendor disables the bound | fixed | `TestMoveBetweenPollsBesideAWrongVendorIsNoDispersion` (`internal/feed`) |
+| [SO211](bug-SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | fixed | `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks` (`internal/feed`) |
 | [SO212](bug-SO212-wrong-rate-restores-dispersion.md) | a wrong vendor of a rate makes right quotes count as dispersed | fixed | `TestQuotesWithoutARateCauseNoDispersion` (`internal/feed`) |
 | [SO230](bug-SO230-narrow-wrong-rate-causes-dispersion.md) | a narrow wrong book of a rate disables the bound | fixed | `TestNarrowWrongRateCausesNoDispersion` (`internal/feed`) |
 | [SO231](bug-SO231-cancellation-renews-a-locked-book.md) | a canceled bid renews a locked book | fixed | `TestCancellationRenewsNoLockedBook` (`internal/feed`) |

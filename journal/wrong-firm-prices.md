@@ -50,3 +50,23 @@ With the same five vendors those shares are unchanged, as are all other scenario
 **Changed tests.** `TestKnownBooksThatHaveJustFrozenIgnoreAThreefoldFall` is now the regular `TestBooksThatHaveJustFrozenCoverAThreefoldFall`.
 `TestWildOutliersInOnePairLeaveBusyBooksPriced` required 5 firm rounds of 5. Its successor, `TestWildOutlierInOnePairUnpricesBusyBooksOnlyUntilTheirNextOrders`, has 3 of 5 for that input,
 which is a crash after a freeze until the vendor is erratic. It has 5 of 5 if an order follows the outlier.
+
+## Replicas at a first start (SO211)
+
+A quote outvoted an initial contradiction with 9 books, or with exactly as many as the other vendor. The second clause is deleted.
+Nine or more frozen replicas at each of two vendors still look like busy books, and the guarantees now say so.
+
+In the first two rounds without history (200 results), the certified shares are the same before and after: 99.5% firm, or 98.5% with one vendor 3% wrong from the start,
+and 97.5% and 94.0% with the same five vendors. All are bounded. Streams seldom have equal counts. Polled vendors do: one that is wrong from a first start now costs
+two firm rounds at periods of 1 and 2 s, and one at 4 and 30 s. The rule does not apply after 4 minutes, so the other scenarios cannot change.
+
+**Changed tests.** The input of `TestKnownFrozenReplicasOutvoteAsManyRightBooks` is now a case of `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`.
+Three tests required a firm price in the first round beside a vendor that is wrong from the start, which is this bug's input:
+
+| Test | Firm from round, before | Now |
+|---|--:|--:|
+| `TestSampleCombinesLiveSources/outlier among three`, continued as `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks` | 1 | 3 |
+| `TestVendorListedTwiceCountsOnce` | 1 | 3 |
+| `TestSingleSourceOfARateHasOneVote`, with a stuck rate and two direct vendors | 1 | 2 |
+
+`TestBoundsContainTheTruePriceBesideOneArbitraryBook` required narrow bounds after 3 books of each vendor, and failed for the same reason. Its vendors now have 9 books, and its limits are unchanged.

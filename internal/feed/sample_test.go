@@ -21,7 +21,7 @@ func TestSampleCombinesLiveSources(t *testing.T) {
 		"two agree across a decade":   {Limits{}, []float64{99.98, 100.01}, 99.995},
 		"two disagree":                {Limits{}, []float64{100, 101.2}, 0},
 		"two within a wider bound":    {Limits{MaxDisagreementBps: 200}, []float64{100, 101.2}, 0},
-		"outlier among three":         {Limits{}, []float64{1e9, 100, 100.5}, 100.25},
+		"outlier at a first start":    {Limits{}, []float64{1e9, 100, 100.5}, 0},
 		"three dispersed":             {Limits{}, []float64{100, 101, 104}, 0},
 		"three disagree":              {Limits{}, []float64{100, 103, 106}, 0},
 		"last one left":               {Limits{}, []float64{0, 0, 100}, 0},
@@ -143,5 +143,13 @@ func TestNewPairIsPricedWithoutAnotherPoll(t *testing.T) {
 		f := StartMockFeed(t, 30*time.Second, Config{}, MockVendors{"a": serveMoving(map[string]float64{"BTC-USD": 1e5, "NEW-USD": 7})})
 		f.SetPairs([]string{"BTC-USD"})
 		requirePrice(t, 7, SampleNextRound(f, "BTC-USD", "NEW-USD")[1])
+	})
+}
+
+// Until their ninth book, the two right vendors may be frozen replicas.
+func TestOutlierAtAFirstStartIsIgnoredAfterNineBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		vendors := MockVendors{"a": serveBitcoin(1e9), "b": serveBitcoin(100), "c": serveBitcoin(100.5)}
+		requireRounds(t, StartMockFeed(t, 2*time.Second, Config{}, vendors), "BTC-USD", 0, 0, 100.25, 100.25)
 	})
 }

@@ -178,14 +178,11 @@ func sampleFrozenReplicas(t *testing.T, replicaIndexes [8]time.Duration) (price 
 }
 
 func TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory(t *testing.T) {
-	for _, replicaIndexes := range [][8]time.Duration{{0, 1, 2, 3, 4, 5, 6, 7}, {0, 1, 2, 3, 4, 5, 4, 5}, {0, 0, 1, 1, 2, 3, 2, 3}} {
+	for _, replicaIndexes := range [][8]time.Duration{
+		{0, 1, 2, 3, 4, 5, 6, 7}, {0, 1, 2, 3, 4, 5, 4, 5}, {0, 0, 1, 1, 2, 3, 2, 3}, {0, 0, 1, 1, 2, 2, 3, 3},
+	} {
 		t.Run(fmt.Sprintf("%d", replicaIndexes), func(t *testing.T) { requirePrice(t, 0, sampleFrozenReplicas(t, replicaIndexes)) })
 	}
-}
-
-// Two right vendors and a wrong one, each with three orders, are the same input.
-func TestKnownFrozenReplicasOutvoteAsManyRightBooks(t *testing.T) {
-	knownbug.ExpectFailure(t, "SO211", findPriceError(sampleFrozenReplicas(t, [8]time.Duration{0, 0, 1, 1, 2, 2, 3, 3}), 100))
 }
 
 // Until the first sample, these are the books of the next test. Each vendor then repeats them, as seven frozen replicas would.

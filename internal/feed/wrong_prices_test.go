@@ -85,6 +85,10 @@ func TestSingleSourceOfARateHasOneVote(t *testing.T) {
 						return map[string]any{"USDT-USD": addJitter(test.reportedRate), "BTC-USD": addJitter(60000)}
 					}),
 				})
+				if test.reportedRate == 1 {
+					// Until their ninth book, the direct vendors may be frozen replicas.
+					requireRounds(t, f, "BTC-USD", 0)
+				}
 				requireRounds(t, f, "BTC-USD", test.expected, test.expected)
 				require.Contains(t, strings.Join(f.Inspect().Warnings, "\n"), "convert_via USDT-USD depends on rate")
 			})
@@ -174,9 +178,10 @@ func TestVendorListedTwiceCountsOnce(t *testing.T) {
 			config.Sources[1].URL = duplicateURL
 			f := StartMockFeed(t, time.Second, config, MockVendors{
 				"a": serveBitcoin(200), "b": serveBitcoin(100),
-				"c": switchAfter(2*time.Second, serveBitcoin(100), serveConstant("ETH-USD", 1)),
+				"c": switchAfter(4*time.Second, serveBitcoin(100), serveConstant("ETH-USD", 1)),
 			})
-			requireRounds(t, f, "BTC-USD", 100, 100, 0)
+			// Until their ninth book, b and c may be frozen replicas.
+			requireRounds(t, f, "BTC-USD", 0, 0, 100, 100, 0)
 			require.Contains(t, f.Inspect().Warnings[0], `"a" and "again" are one vendor`)
 		})
 	}

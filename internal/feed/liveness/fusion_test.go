@@ -15,14 +15,14 @@ const testNow = Instant(time.Hour)
 
 var testLimits = PairLimits{MinSources: 2, Tolerance: 40e-4}
 
-// fuseBooks takes one busy book per vendor, as a bid and an ask.
+// fuseBooks takes one busy book per vendor, as a bid and an ask. Each has too many sizes for frozen replicas.
 func fuseBooks(books ...[2]float64) Result {
 	fusion := Fusion{Now: testNow}
 	for index, sides := range books {
 		var source Source
 		var q Quote
-		for step := range 3 {
-			at := testNow.Add(time.Duration(step-2) * time.Second)
+		for step := range fingerprintCount + 1 {
+			at := testNow.Add(time.Duration(step-fingerprintCount) * time.Second)
 			source.ObservedAt = at
 			book := Book{Bid: sides[0], Ask: sides[1], Sizes: [2]float64{float64(step)}}
 			source.RecordObservation(&q, &Observation{Book: book, After: q.ObservedAt, At: at})

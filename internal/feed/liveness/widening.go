@@ -114,8 +114,7 @@ func (f *Fusion) isDoubtful(t, other *Term) bool {
 // mayBeReplicas reports whether t may have been frozen since its recent first observation, at which other already differed.
 // The first response of each frozen replica then looks like a new order.
 func (t *Term) mayBeReplicas(other *Term, tolerance float64) bool {
-	isEquallyActive := t.bookCount == other.bookCount && !t.isRepeated
-	if isEquallyActive || t.bookCount > fingerprintCount || t.ObservedAt.Sub(t.moves.startedAt) > defaultMaxLiveSilence {
+	if t.bookCount > fingerprintCount || t.ObservedAt.Sub(t.moves.startedAt) > defaultMaxLiveSilence {
 		return false
 	}
 	return t.rate != other.rate || !isWithin(t.getFirstValue(), other.getFirstValue(), 1+tolerance/2)
