@@ -41,6 +41,8 @@ Only the reversals of books narrower than the step of 50 bps count now.
 | The same at real update rates | 79.90% | 79.70% | 99.65% | 99.45% |
 
 With the same five vendors those shares are unchanged, as are all other scenarios.
+The test's limit of 99.5% bounded results is unchanged. The second row misses it on this seed, and the default seed passes with 99.55% in both rows.
+Over the whole frozen hour of seed 880003, with all three fixes, the firm share falls from 88.86% to 88.61%, and the bounded share from 100% to 99.98%.
 
 | Not chosen | Result |
 |---|---|
