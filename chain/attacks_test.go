@@ -10,7 +10,7 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
-// reportGroup is memberCount equal reports of one pair.
+// reportGroup is memberCount equal reports of one pair. The estimate 0 abstains.
 type reportGroup struct {
 	memberCount            int
 	lower, estimate, upper float64
@@ -26,8 +26,11 @@ func certifyGroups(t *testing.T, groups ...reportGroup) chain.Result {
 	}
 	var reveals []*chain.Reveal
 	for _, group := range groups {
-		report := chain.NewExactReport([]chain.Price{toPrice(group.estimate)})
-		report.Bounds[0] = chain.NewBounds(report.Prices[0], toPrice(group.lower), toPrice(group.upper), group.age)
+		report := chain.NewReport(1)
+		if group.estimate != 0 {
+			report.Prices[0] = toPrice(group.estimate)
+			report.Bounds[0] = chain.NewBounds(report.Prices[0], toPrice(group.lower), toPrice(group.upper), group.age)
+		}
 		for range group.memberCount {
 			reveals = append(reveals, &chain.Reveal{Member: len(reveals), Report: report})
 		}
@@ -54,6 +57,30 @@ func TestFaultyMembersCannotForgeTheAgeOfBounds(t *testing.T) {
 	require.True(t, result.IsPriced())
 	age, _ := result.EvidenceAge()
 	require.Equal(t, honestAge, age)
+}
+
+func TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice(t *testing.T) {
+	for _, age := range []time.Duration{chain.MaxFirmEvidenceAge, chain.MaxFirmEvidenceAge + time.Second, 48 * time.Hour} {
+		for _, faultyCount := range []int{1, 39} {
+			result := certifyGroups(t, reportGroup{faultyCount, 100, 100, 100, age},
+				reportGroup{61 - faultyCount, 99.99, 100, 100.01, 0}, reportGroup{59, 99.9, 100, 100.1, 0})
+			require.True(t, result.IsPriced(), "%d members with the age %s", faultyCount, age)
+			require.Equal(t, age > chain.MaxFirmEvidenceAge, result.LowerBound().Float64() < 99.95)
+		}
+	}
+}
+
+func TestOldReportsSupportBoundsUnlessAMajorityIsRecent(t *testing.T) {
+	for _, recentCount := range []int{60, 61} {
+		result := certifyGroups(t, reportGroup{recentCount - 2, 99.9, 100, 100.1, chain.MaxFirmEvidenceAge},
+			reportGroup{2, 99.99, 100, 100.01, 0}, reportGroup{120 - recentCount, 100, 100, 100, time.Hour})
+		require.True(t, result.HasBounds())
+		require.Equal(t, recentCount == 61, result.IsPriced())
+	}
+	besideAbstentions := certifyGroups(t, reportGroup{60, 99.9, 100, 100.1, 0}, reportGroup{30, 100, 100, 100, time.Hour},
+		reportGroup{memberCount: 30})
+	age, _ := besideAbstentions.EvidenceAge()
+	require.Equal(t, time.Hour, age)
 }
 
 // Such bounds give no firm price and liquidate no healthy account. The faulty members could also remove the result by abstaining.

@@ -1,5 +1,8 @@
 package chain
 
+// maxFirmAge is the code of MaxFirmEvidenceAge.
+const maxFirmAge Age = 180
+
 // aggregator computes results from the reveals of one round. Its slices are indexed by reveal.
 type aggregator struct {
 	selector
@@ -61,10 +64,10 @@ func (a *aggregator) computeMedian(pair int) (result Result, quorumLower, quorum
 // The threshold ignores the counted weight, so that leaving honest reveals out cannot narrow a bound. Each bound also
 // reaches the estimates of a quorum, so that a faulty third and a misled sixth cannot certify a frozen price.
 func (a *aggregator) computeBounds(pair int, median, quorumLower, quorumUpper Price) Bounds {
+	maxAge := a.findMaxAge(pair)
 	for index, estimate := range a.estimates {
 		a.lowerKeys[index], a.upperKeys[index] = NoPrice, NoPrice
-		if estimate != NoPrice {
-			bounds := a.reveals[index].Bounds[pair]
+		if bounds := a.reveals[index].Bounds[pair]; estimate != NoPrice && bounds.Age <= maxAge {
 			a.lowerKeys[index], a.upperKeys[index], a.ages[index] = ^bounds.LowerBound(estimate), bounds.UpperBound(estimate), bounds.Age
 			if a.upperKeys[index] == NoPrice {
 				a.upperKeys[index] = ^NoPrice
@@ -75,6 +78,21 @@ func (a *aggregator) computeBounds(pair int, median, quorumLower, quorumUpper Pr
 	upperKey, upperAge := a.findSupportedKey(a.upperKeys)
 	return Bounds{findLowerDistance(median, min(^lowerKey, quorumLower)), findUpperDistance(median, max(upperKey, quorumUpper)),
 		max(lowerAge, upperAge)}
+}
+
+// findMaxAge returns the greatest age of the reports that may support a bound. If a majority has recent evidence, older reports
+// support none: a narrow bound of one faulty member would otherwise complete a majority, and give it that member's age.
+func (a *aggregator) findMaxAge(pair int) Age {
+	var recentWeight uint64
+	for index, estimate := range a.estimates {
+		if estimate != NoPrice && a.reveals[index].Bounds[pair].Age <= maxFirmAge {
+			recentWeight += a.weights[index]
+		}
+	}
+	if 2*recentWeight > a.committee.totalWeight {
+		return maxFirmAge
+	}
+	return UnknownAge
 }
 
 // findSupportedKey returns the least key that a majority does not exceed, and the least age of a majority among those supporters.

@@ -51,6 +51,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO274](bug-SO274-flicker-near-the-price-unprices-quiet-books.md) | a flicker near the price unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerNearThePriceUnpricesQuietBooks` (`internal/feed`) |
 | [SO280](bug-SO280-fewer-firm-reports.md) | Fewer reports are firm than under the vote | open. One validator has 83% firm reports instead of 87% with three healthy vendors, and 96.7% instead of 97.9% with five. | `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`) |
 | [SO282](bug-SO282-lying-third-widens-bounds.md) | A lying third beside a few abstentions leaves no usable bounds | open. The bounds then reach the faulty members' price. No price or bound is wrong. | `scenarios/market-frozen-vendors.toml`, which fails its limits |
+| [SO283](bug-SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`) |
 | [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`) |
 
 ## Assumptions

@@ -141,13 +141,23 @@ func findReason(quotes []Quote, totalWeight int64) string {
 // computeBound returns the codes of the certified distance from estimate and of its age. quotes are a quorum of estimates.
 func (s side) computeBound(quotes []Quote, estimate Price, totalWeight int64) (distance, age byte) {
 	var bounds, estimates, ages samples
+	var recent []Quote
+	var recentWeight int64
+	for _, quote := range quotes {
+		estimates = append(estimates, sample{s.computeWidth(quote.Estimate), quote.Weight})
+		if age := decodeAge(quote.Bounds.Age); age.IsKnown && age.Ms <= MaxFirmAgeMs {
+			recent, recentWeight = append(recent, quote), recentWeight+quote.Weight
+		}
+	}
+	if 2*recentWeight > totalWeight {
+		quotes = recent
+	}
 	for _, quote := range quotes {
 		code := quote.Bounds.Lower
 		if s == upperSide {
 			code = quote.Bounds.Upper
 		}
 		bounds = append(bounds, sample{s.computeWidth(s.decodeBound(quote.Estimate, code)), quote.Weight})
-		estimates = append(estimates, sample{s.computeWidth(quote.Estimate), quote.Weight})
 	}
 	majority, quorum := totalWeight/2+1, 2*totalWeight/3+1
 	width := slices.Clone(bounds).findQuantile(1, majority)
