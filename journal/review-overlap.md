@@ -49,7 +49,7 @@ Replay a seed with `oracle-sim trace SEED --period PERIOD`. Later changes of tim
 No seed violated agreement or secrecy. Sweeps with overlapping rounds are not clean: about one seed in 2,000 misses a deadline.
 
 A sweep of the final version at 1 s, 2,500 seeds from 9500000, twice failed to end within its limit of 140 to 150 s. In batches of 10 seeds, those from
-9500240, 9501300, 9501320 and 9502320 exceeded 8 s, and the seeds from 9502330 were not reached. Run again later, three of those batches passed in 5 to 19 s. In the fourth, nine seeds passed at once, and 9501329 has 120 members with 21 twins and a flood.
+9500240, 9501300, 9501320 and 9502320 exceeded 8 s, and the seeds from 9502330 were not reached. Run again later, three of those batches passed in 5 to 19 s. In the fourth, nine seeds passed at once, and 9501329 has 120 members with 21 twins and a flood. It is slow, and no loop: it had published 85 rounds without a violation when it was stopped after 13 minutes.
 Seed 9500398 misses a deadline in recovery, and was not traced.
 
 ## Attacks that failed

@@ -221,7 +221,10 @@ func (f *fixture) publishRounds(count int) (rounds []*chain.Round) {
 func (f *fixture) performOutput(output *replica.Output) {
 	output.Messages = newEnvelopes(0)
 	f.machine.emit(output)
-	receiveFrom(f.t, f.peer.received)
+	// The node also sends requests for history.
+	for !proto.Equal(receiveFrom(f.t, f.peer.received), output.Messages[0].Message) {
+		continue
+	}
 }
 
 func (f *fixture) get(address, path string) (statusCode int, body string) {
