@@ -18,8 +18,10 @@ accuracy:
 	go test ./internal/feed -timeout 30m -long $(if $(wildcard $(MARKET_DATA)),-market-data $(abspath $(MARKET_DATA)))
 
 # A simulation runs on one goroutine, and the two packages of simulator tests take 6 minutes under the race detector.
+# The lying-endpoint suite limits the duration of each read, so it runs after the others.
 race:
-	go test -race $$(go list ./... | grep -v -e /faulttest/sim$$ -e /protocol/replica$$ -e /internal/feed$$)
+	go test -race $$(go list ./... | grep -v -e /faulttest/sim$$ -e /protocol/replica$$ -e /internal/feed$$ -e /faulttest/liar$$)
+	go test -race ./internal/faulttest/liar
 
 # The feed's tests take as long as all others together, mostly in virtual time.
 race-feed:

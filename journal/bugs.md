@@ -21,6 +21,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO313](review-overlap.md) | A lagging node stays behind | open. It happens while every honest peer has a gap just above its tip. | `oracle-sim trace 9402320 --period 1s` |
 | [CO314](review-overlap.md) | Untraced late rounds at short periods | open. About one random seed in 2,000 misses a deadline at 1 s, and one round at 4 s had no price after a clock step. | `oracle-sim trace 9500398 --period 1s` |
 | [CO315](review-overlap.md) | Work for restarts is not shared or bounded enough | open. By reading, a faulty peer can take every search of the stored restarts, and one step can read a whole gap. | None |
+| [CO316](overlap.md#real-processes-against-9cdf2d5) | Rounds of 4,000 pairs back up on a saturated machine | open. With 120 validators on 32 cores at 1 s, the p99 price age is 4.8 to 11.3 s, against 2.2 to 3.0 s at 9cdf2d5. | None |
 | [HI8](bug-HI8-validator-lacks-the-base.md) | A validator whose checkpoint a restart has dropped lacks the base | open. Such a validator follows the restart only after `oracle restore`. | expected failure: `TestKnownValidatorWhoseCheckpointARestartHasDroppedNeedsARestore` (`internal/node`) |
 | [KE20b](bug-KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`) |
 | [KE21](bug-KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | open. The report has bounds around the market, but is not firm. A fast clock still dates orders too early. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |

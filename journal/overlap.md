@@ -85,3 +85,24 @@ shorten it and exclude distant ones. Two such intervals and a failed view give t
 | Schedule a change at least K + 1 rounds before its handover | No slot would wait for reveals at an epoch's end. With epochs of 3 rounds at 500 ms, that wait can now skip rounds |
 
 The pacer lost only its backlog rule. Its clock readings, and the waits that add up at 30 s, are unchanged.
+
+## Real processes, against 9cdf2d5
+
+120 validators ran on one otherwise idle machine of 32 AMD EPYC cores, with emulated `wan5` links. The commits alternated, three runs each, and the cells list the runs in order.
+The new commit is e3b0560d, so the figures include format 2. The host was contended in the first run of 9cdf2d5, and more so in the third of e3b0560d.
+
+| Workload | Commit | Skipped | Price age p50, ms | p99, ms | CPU per round, ms | Sent, MB |
+|---|---|---|---|---|---|---|
+| Healthy, 20 rounds | 9cdf2d5 | 0, 0, 0 | 570, 555, 566 | 655, 605, 642 | 73, 70, 74 | 0.25 |
+| | e3b0560d | 0, 0, 0 | 576, 576, 688 | 694, 633, 1,414 | 82, 81, 112 | 0.40 to 0.44 |
+| Healthy at 500 ms, 80 rounds | 9cdf2d5 | 27, 26, 26 | 753, 633, 656 | 1,283, 758, 748 | 61, 54, 53 | 0.19 |
+| | e3b0560d | 0, 0, 0 | 608, 588, 594 | 679, 657, 655 | 72, 69, 70 | 0.40 |
+| Pauses at 1 s, 45 rounds | 9cdf2d5 | 14, 14, 14 | 1,088, 1,075, 1,078 | 1,491, 1,449, 1,429 | 70, 67, 68 | 0.22 to 0.23 |
+| | e3b0560d | 0, 0, 0 | 1,100, 1,124, 1,700 | 1,336, 1,210, 2,561 | 96, 108, 131 | 0.49 to 0.62 |
+| 4,000 pairs, 40 rounds | 9cdf2d5 | 2, 1, 1 | 893, 868, 865 | 2,176, 2,980, 2,908 | 143, 128, 127 | 1.8 to 1.9 |
+| | e3b0560d | 0, 5, 10 | 1,267, 2,941, 8,186 | 4,812, 9,829, 11,317 | 173, 176, 175 | 2.2 to 3.3 |
+
+Overlap ends the skipping at 400 pairs. The lab still reported `deadline` in all but the healthy workload, since those scenario files keep the deadline of one period.
+
+**At 4,000 pairs, the new commit is much slower (CO316).** A round costs about a third more CPU, and a report has 57 bits per pair instead of 32. The cause of the delay is not traced.
+The probable one is that 120 validators then saturate the 32 cores, and that overlapping rounds queue that work, where sequential ones skipped it.
