@@ -1,5 +1,5 @@
-.PHONY: build test long accuracy liar liar-typescript deadlines operations baseline race race-feed lab upgrade lint model mutate typescript generate clean
-.PHONY: relay contract-tools test-contracts devnet-evm
+.PHONY: build test test-heavy long accuracy faultproxy faultproxy-typescript deadlines operations baseline race race-heavy race-client race-feed lab lab-upgrade upgrade lint model mutate typescript generate clean
+.PHONY: package test-package relay contract-tools test-contracts devnet-evm
 
 build:
 	go build -o bin/ ./cmd/... ./examples/liquidator ./check/cmd/oracle-check
@@ -7,9 +7,17 @@ build:
 test:
 	go test ./...
 
+# These packages take most of the processor time and disk syncs, and have no deadline in real time.
+SIMULATION_PACKAGES = ./internal/faulttest/sim ./internal/protocol/replica ./internal/protocol/scenarios/... ./internal/feed
+HEAVY_PACKAGES = ./chain/... ./internal/store/... ./internal/protocol/consensus ./internal/protocol/signing ./internal/faulttest/adversary
+
+# `make test` takes these results from Go's cache afterwards, so its tests of real processes have the machine to themselves.
+test-heavy:
+	go test $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES)
+
 # The exhaustive search of the voting rules, and every scripted attack.
 long:
-	go test ./internal/protocol/consensus ./internal/protocol/signing ./internal/faulttest/sim ./internal/faulttest/adversary -timeout 30m -long
+	go test ./internal/protocol/consensus ./internal/protocol/signing ./internal/protocol/scenarios/*/ ./internal/faulttest/adversary -timeout 30m -long
 
 # Every accuracy case of the feed. The recorded markets are replayed if MARKET_DATA exists.
 MARKET_DATA = ../shared/market-data
@@ -17,23 +25,30 @@ accuracy:
 	$(if $(wildcard $(MARKET_DATA)),,@echo "OMITTED: the replays of recorded markets, because MARKET_DATA ($(MARKET_DATA)) does not exist")
 	go test ./internal/feed -timeout 30m -long $(if $(wildcard $(MARKET_DATA)),-market-data $(abspath $(MARKET_DATA)))
 
-# A simulation runs on one goroutine, and the two packages of simulator tests take 6 minutes under the race detector.
-# The lying-endpoint suite limits the duration of each read, so it runs after the others.
+# A simulation runs on one goroutine, and the packages of simulator tests take 6 minutes under the race detector.
+# The suite of faultproxy limits the duration of each read, so it runs after the others.
 race:
-	go test -race $$(go list ./... | grep -v -e /faulttest/sim$$ -e /protocol/replica$$ -e /internal/feed$$ -e /faulttest/liar$$)
-	go test -race ./internal/faulttest/liar
+	go test -race $(filter-out $(shell go list $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES) ./client ./internal/faulttest/faultproxy),$(shell go list ./...))
+	go test -race ./internal/faulttest/faultproxy
+
+race-heavy:
+	go test -race $(HEAVY_PACKAGES)
+
+# Two threads that fire timers of one synctest bubble can abort the race detector (golang/go#78156), as hedged reads do.
+race-client:
+	go test -race ./client -cpu 1 -parallel 1
 
 # The feed's tests take as long as all others together, mostly in virtual time.
 race-feed:
 	go test -race ./internal/feed -timeout 30m
 
-# The Go SDK and a gateway beside a lying endpoint.
-liar:
-	go test ./internal/faulttest/liar -seeds 100
+# The Go SDK and a gateway beside a faulty endpoint.
+faultproxy:
+	go test ./internal/faulttest/faultproxy -seeds 100
 
 # The TypeScript SDK likewise. Needs `make typescript` first.
-liar-typescript:
-	cd sdk/typescript && npm run test:liar
+faultproxy-typescript:
+	cd sdk/typescript && npm run test:faultproxy
 
 # Power losses and rolling restarts on real processes, which must skip no round.
 deadlines:
@@ -49,6 +64,10 @@ baseline:
 # Runs the small scenarios on real processes.
 lab:
 	go run ./cmd/oracle-lab suite scenarios/small-*.toml --parallel 3 --out out/lab
+
+# The main job with 4 validators. Needs `make upgrade-from-9cdf2d5` first.
+lab-upgrade:
+	go run ./cmd/oracle-lab run scenarios/upgrade-small.toml --old-oracle out/9cdf2d5/oracle --out out/lab-upgrade
 
 # Upgrades a network of each earlier release in place. Needs those commits in the Git history.
 RELEASES = df30b80 0fe89c5 4f00945 9cdf2d5
@@ -96,6 +115,14 @@ test-contracts: contract-tools
 devnet-evm: contract-tools relay
 	go build -o bin/ ./cmd/oracle
 	exec bin/oracle-relay devnet --oracle bin/oracle --anvil contracts/node_modules/@foundry-rs/anvil-*/bin/anvil $(DEVNET_FLAGS)
+
+# Builds the archive, the Debian package, the relayer's archive and the packages of both SDKs into dist/. Needs Node.js 20.
+package:
+	deploy/package.sh
+
+# Installs them outside the checkout, and reads a price with each. Needs root.
+test-package: package
+	deploy/check-packages.sh
 
 # Needs protoc and protoc-gen-go.
 generate:

@@ -20,7 +20,7 @@ type AddressRecord struct {
 // SignAddress returns signer's record for address, which is host:port.
 func SignAddress(signer Signer, sequence uint64, address string) AddressRecord {
 	record := AddressRecord{PublicKey: signer.PublicKey(), Sequence: sequence, Address: address}
-	record.Signature = signer.Sign(record.buildMessage())
+	record.Signature = signer.Sign(record.Message())
 	return record
 }
 
@@ -31,12 +31,13 @@ func (r *AddressRecord) Verify() error {
 	if err != nil || portErr != nil || portNumber == 0 || host == "" || len(r.Address) > maxAddressBytes {
 		return fmt.Errorf("address %.80q is not host:port", r.Address)
 	}
-	if !(StandardVerifier{}).Verify(r.PublicKey, r.buildMessage(), r.Signature) {
+	if !(StandardVerifier{}).Verify(r.PublicKey, r.Message(), r.Signature) {
 		return fmt.Errorf("address %q has an invalid signature for public_key %s", r.Address, r.PublicKey)
 	}
 	return nil
 }
 
-func (r *AddressRecord) buildMessage() []byte {
+// Message returns the signed bytes.
+func (r *AddressRecord) Message() []byte {
 	return newMessage(GenesisFormatVersion, "address").fixed(r.PublicKey[:]).uint64(r.Sequence).text(r.Address)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func BenchmarkComputeResults(b *testing.B) {
-	for _, size := range [][2]int{{120, 400}, {120, 4000}, {1000, 400}, {1000, 4000}} {
+	for _, size := range [][2]int{{20, 4000}, {120, 400}, {120, 4000}, {1000, 400}, {1000, 4000}} {
 		memberCount, pairCount := size[0], size[1]
 		b.Run(fmt.Sprintf("%dx%d", memberCount, pairCount), func(b *testing.B) {
 			// Quotes lie in a band of about 10 bps, with 2% abstentions and 1% outliers.
@@ -26,6 +26,8 @@ func BenchmarkComputeResults(b *testing.B) {
 					case percentile > 2:
 						reveals[member].Prices[pair] = chain.Price(1e9 + pair*100_003 + random.IntN(50_000))
 					}
+					reveals[member].Bounds[pair] = chain.Bounds{Lower: chain.Distance(1 + random.IntN(8)),
+						Upper: chain.Distance(1 + random.IntN(8)), Age: chain.Age(1 + random.IntN(2))}
 				}
 			}
 			committee := newKeylessCommittee(weights, pairCount)
@@ -33,6 +35,17 @@ func BenchmarkComputeResults(b *testing.B) {
 				chain.ComputeResults(committee, reveals)
 			}
 		})
+	}
+}
+
+// BenchmarkReceiveReveal decodes, validates and hashes one reveal of 4,000 pairs.
+func BenchmarkReceiveReveal(b *testing.B) {
+	committee := newKeylessCommittee([]uint64{1, 1, 1, 1}, 4000)
+	encoded := (&chain.Reveal{Report: chain.NewReport(4000)}).Encode()
+	for b.Loop() {
+		reveal := must(chain.DecodeReveal(encoded))
+		require.NoError(b, reveal.Validate(committee))
+		reveal.Digest(chain.Scope{FormatVersion: chain.FormatVersion}, committee, 1, 1)
 	}
 }
 

@@ -72,10 +72,12 @@ func TestTranscriptNeedsASealOfAQuorumOfMembers(t *testing.T) {
 
 func TestOnlyThreeVoteKindsExist(t *testing.T) {
 	var names []string
-	for kind := range chain.VoteKind(6) {
+	for kind := range chain.VoteKind(7) {
 		names = append(names, kind.String())
 	}
-	require.Equal(t, []string{"VoteKind(0)", "notarize", "nullify", "finalize", "restart", "VoteKind(5)"}, names)
+	require.Equal(t, []string{"VoteKind(0)", "notarize", "nullify", "finalize", "restart", "close", "VoteKind(6)"}, names)
+	require.False(t, chain.Close.IsValid())
+	require.Error(t, new(chain.VoteKind).UnmarshalText([]byte("close")))
 	require.False(t, chain.Restart.IsValid())
 }
 

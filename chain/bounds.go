@@ -1,11 +1,14 @@
 package chain
 
 import (
+	"cmp"
 	"encoding/hex"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 	"time"
+	"unsafe"
 )
 
 const basisPointsPerUnit = 10_000
@@ -46,6 +49,14 @@ func (d Distance) IsWithin(toleranceBps int) bool {
 	return d != Unbounded && distanceBps[d] <= toleranceBps
 }
 
+// BasisPoints returns the distance, and false for Unbounded.
+func (d Distance) BasisPoints() (bps int, isBounded bool) {
+	if d == Unbounded {
+		return 0, false
+	}
+	return distanceBps[d], true
+}
+
 // Duration returns the age, and false for UnknownAge.
 func (a Age) Duration() (age time.Duration, isKnown bool) {
 	if a == UnknownAge {
@@ -68,20 +79,34 @@ func NewBounds(estimate, lower, upper Price, age time.Duration) Bounds {
 }
 
 func findLowerDistance(estimate, lower Price) Distance {
-	code := sort.Search(int(Unbounded), func(code int) bool { return Distance(code).divide(estimate) <= lower })
-	if Distance(code).divide(estimate) == NoPrice {
+	code := searchDistance(guessDistance(lower, estimate), func(d Distance) bool { return d.divide(estimate) <= lower })
+	if code.divide(estimate) == NoPrice {
 		return Unbounded
 	}
-	return Distance(code)
+	return code
 }
 
 func findUpperDistance(estimate, upper Price) Distance {
 	// Subtracting 1 wraps NoPrice around, above every price.
-	code := sort.Search(int(Unbounded), func(code int) bool { return Distance(code).multiply(estimate)-1 >= upper-1 })
-	if Distance(code).multiply(estimate) == NoPrice {
+	code := searchDistance(guessDistance(estimate, upper), func(d Distance) bool { return d.multiply(estimate)-1 >= upper-1 })
+	if code.multiply(estimate) == NoPrice {
 		return Unbounded
 	}
-	return Distance(code)
+	return code
+}
+
+// guessDistance returns the ratio of high to low in basis points, which is its code up to 1% if both have one exponent.
+func guessDistance(low, high Price) Distance {
+	mantissa, _ := low.split()
+	return Distance(min((uint64(max(low, high)-low)*basisPointsPerUnit+mantissa-1)/mantissa, uint64(Unbounded-1)))
+}
+
+// searchDistance returns the least code for which isEnough holds, or Unbounded. A right guess only saves time.
+func searchDistance(guess Distance, isEnough func(Distance) bool) Distance {
+	if isEnough(guess) && (guess == 0 || !isEnough(guess-1)) {
+		return guess
+	}
+	return Distance(sort.Search(int(Unbounded), func(code int) bool { return isEnough(Distance(code)) }))
 }
 
 // LowerBound returns the lower bound of estimate, or NoPrice if there is none.
@@ -122,6 +147,36 @@ func (d Distance) multiply(estimate Price) Price {
 	return NoPrice
 }
 
+// distanceFactors has, for each Distance d, 2^63 / (1 + d) rounded up, and 1 + d in basis points.
+// Those of Unbounded move every mantissa out of its decade.
+var distanceFactors = func() (factors [int(Unbounded) + 1]struct{ reciprocal, ratioBps uint64 }) {
+	for code, bps := range distanceBps {
+		ratioBps := uint64(basisPointsPerUnit + bps)
+		factors[code].reciprocal, _ = bits.Div64(basisPointsPerUnit/2, ratioBps-1, ratioBps)
+		factors[code].ratioBps = ratioBps
+	}
+	factors[Unbounded].ratioBps = 10 * basisPointsPerUnit
+	return factors
+}()
+
+// computeBoundKeys sets the keys of the bounds of each estimate, none of which is NoPrice, with its weight. A key orders
+// a side's bounds from the narrowest to a missing one. Bounds in the decade of their estimate, as most are, need no division.
+func computeBoundKeys(lowerKeys, upperKeys, estimates []quote, bounds []Bounds) {
+	lowerKeys, upperKeys, bounds = lowerKeys[:len(estimates)], upperKeys[:len(estimates)], bounds[:len(estimates)]
+	for index := range estimates {
+		estimate, b := estimates[index].price, &bounds[index]
+		mantissa, _ := estimate.split()
+		lower, _ := bits.Mul64(2*mantissa, distanceFactors[b.Lower].reciprocal)
+		upper := (mantissa*distanceFactors[b.Upper].ratioBps + basisPointsPerUnit - 1) / basisPointsPerUnit
+		lowerKey, upperKey := &lowerKeys[index], &upperKeys[index]
+		lowerKey.price, upperKey.price = ^(estimate - Price(mantissa-lower)), estimate+Price(upper-mantissa)
+		lowerKey.weight, upperKey.weight = estimates[index].weight, estimates[index].weight
+		if lower < minMantissa || upper >= 10*minMantissa || estimate == MaxPrice {
+			lowerKey.price, upperKey.price = ^b.LowerBound(estimate), cmp.Or(b.UpperBound(estimate), ^NoPrice)
+		}
+	}
+}
+
 // MarshalText implements encoding.TextMarshaler with the three codes in lower-case hex.
 func (b Bounds) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, b.encode(nil)), nil }
 
@@ -137,6 +192,19 @@ const boundsSize = 3
 
 func (b Bounds) encode(e encoder) encoder {
 	return append(e, byte(b.Lower), byte(b.Upper), byte(b.Age))
+}
+
+// viewBounds returns the memory of bounds, which equals their encoding.
+func viewBounds(bounds []Bounds) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(bounds))), len(bounds)*int(unsafe.Sizeof(Bounds{})))
+}
+
+// viewCodes is the inverse of viewBounds.
+func viewCodes(codes []byte) []Bounds {
+	if len(codes) < boundsSize {
+		return []Bounds{}
+	}
+	return unsafe.Slice((*Bounds)(unsafe.Pointer(unsafe.SliceData(codes))), len(codes)/boundsSize)
 }
 
 func decodeBounds(codes []byte) Bounds {

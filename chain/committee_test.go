@@ -158,6 +158,11 @@ func TestGenesisSchedule(t *testing.T) {
 	for round, expected := range map[uint64]uint64{1: 5, 2: 5, 3: 9, 4: 9, 6: 9, 7: 13} {
 		require.Equal(t, expected, genesis.ActivationRound(round))
 	}
+	require.EqualValues(t, 6, (&chain.Genesis{PeriodMs: 500, EpochRounds: 1}).ActivationRound(1))
+	for periodMs, lastRound := range map[int64]uint64{30_000: 118, 5000: 118, 1000: 114, 500: 109, 100: 109} {
+		schedule := &chain.Genesis{PeriodMs: periodMs, EpochRounds: 120}
+		require.Equal(t, []uint64{121, 241}, []uint64{schedule.ActivationRound(lastRound), schedule.ActivationRound(lastRound + 1)})
+	}
 	require.False(t, genesis.IsStale(6000, 8500))
 	require.True(t, genesis.IsStale(6000, 8501))
 	require.Positive(t, (&chain.Genesis{GenesisTimeMs: 1 << 48, PeriodMs: chain.MaxPeriodMs}).SampleTimeMs(chain.MaxRound))

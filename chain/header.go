@@ -126,6 +126,9 @@ func (h *Header) checkScope(networkID Hash, committee *Committee) error {
 		return fmt.Errorf("round %d has network_id %s, expected %s", h.Round, h.NetworkID, networkID)
 	case h.CommitteeHash != committee.hash:
 		return fmt.Errorf("round %d has committee_hash %s, expected %s", h.Round, h.CommitteeHash, committee.hash)
+	// Such a header would supersede later rounds, so that none of them could prove a fork.
+	case h.Incarnation > h.Round:
+		return fmt.Errorf("round %d has incarnation %d, expected at most its round", h.Round, h.Incarnation)
 	default:
 		return nil
 	}

@@ -13,7 +13,7 @@ import (
 
 func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
 
-// computeReferenceResult evaluates the definitions of docs/formats.md for every candidate value,
+// computeReferenceResult evaluates the definitions of docs/reference/formats.md for every candidate value,
 // with exact fractions and without sorting.
 func computeReferenceResult(weights []uint64, prices []chain.Price) (result chain.Result) {
 	sumWeights := func(isIncluded func(chain.Price) bool) *big.Int {

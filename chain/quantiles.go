@@ -1,23 +1,23 @@
 package chain
 
-import (
-	"math/bits"
-	"slices"
-)
+import "math/bits"
 
 const (
 	bucketBits  = 6
 	bucketCount = 1 << bucketBits
 	// maxPassCount passes resolve all 32 bits of a price, whatever prices faulty members choose.
 	maxPassCount = (32 + bucketBits - 1) / bucketBits
-	// maxSortedCount is the size up to which sorting beats another pass.
-	maxSortedCount = 12
+	// maxRankedCount is the size up to which comparing all quotes with each other beats another pass.
+	maxRankedCount = 6
+	// sampleCount medians of three quotes each give the range of the first pass.
+	sampleCount = 5
 )
 
-// quote packs price<<32 | reveal index, so that plain integers sort by price.
-type quote uint64
-
-func (q quote) getPrice() Price { return Price(q >> 32) }
+// quote is a price, or the key of a bound, with the weight of its member.
+type quote struct {
+	price  Price
+	weight uint64
+}
 
 // quantile is the smallest price whose cumulative weight is at least weight.
 type quantile struct {
@@ -25,90 +25,120 @@ type quantile struct {
 	price  Price
 }
 
-// selector finds weighted quantiles by radix selection. Its slices are indexed by reveal.
+// selector finds weighted quantiles by radix selection.
 type selector struct {
-	weights []uint64
-	// next links the quotes of one bucket. The zero quote, which has no price, ends a list.
-	next    []quote
-	scratch []quote
+	// next links the quotes of one bucket, by their indexes plus 1. Each pass has its own part.
+	next []uint16
+	// buckets has room for the quotes of one bucket in each pass.
+	buckets [1 + maxPassCount][]quote
 }
 
-// quoteSet holds quotes with the bounds of their prices.
-type quoteSet struct {
-	quotes          []quote
-	lowest, highest Price
-}
-
-func newSelector(weights []uint64) selector {
-	return selector{weights, make([]quote, len(weights)), make([]quote, (1+maxPassCount)*len(weights))}
-}
-
-// gatherColumn stores the values other than NoPrice at the start of s.scratch, and returns them with their weight.
-func (s *selector) gatherColumn(values []Price) (column quoteSet, weight uint64) {
-	lowest, highest := ^NoPrice, MinPrice
-	count := 0
-	for index, price := range values {
-		if price != NoPrice {
-			s.scratch[count] = quote(price)<<32 | quote(index)
-			count++
-			weight += s.weights[index]
-			lowest, highest = min(lowest, price), max(highest, price)
-		}
+func newSelector(quoteCount int) (s selector) {
+	s.next = make([]uint16, len(s.buckets)*quoteCount)
+	for pass := range s.buckets {
+		s.buckets[pass] = make([]quote, quoteCount)
 	}
-	return quoteSet{s.scratch[:count], lowest, highest}, weight
+	return s
 }
 
-// selectQuantiles fills in quantiles, which are in increasing order and lie within set. cumulative is the weight
-// of all lower quotes. The spare capacity of set.quotes is scratch space.
-func (s *selector) selectQuantiles(quantiles []quantile, set quoteSet, cumulative uint64) {
-	if len(set.quotes) <= maxSortedCount || set.lowest == set.highest {
-		s.selectBySorting(quantiles, set, cumulative)
+// selectQuantiles fills in quantiles, which are in increasing order and lie within quotes. A sample sets the range of the
+// first pass, so that an outlier costs no further one.
+func (s *selector) selectQuantiles(quantiles []quantile, quotes []quote) {
+	if len(quotes) < 3*sampleCount {
+		s.selectInBucket(quantiles, quotes, 0, 0)
 		return
 	}
-
-	shift := uint(max(0, bits.Len32(uint32(set.highest-set.lowest))-bucketBits)) % 32
-	var bucketWeights [bucketCount]uint64
-	var heads [bucketCount]quote
-	for _, q := range set.quotes {
-		bucket := (q.getPrice() - set.lowest) >> shift % bucketCount
-		bucketWeights[bucket] += s.weights[uint32(q)]
-		s.next[uint32(q)] = heads[bucket]
-		heads[bucket] = q
+	lowest, highest := ^NoPrice, NoPrice
+	for index := range sampleCount {
+		a, b, c := quotes[index].price, quotes[index+sampleCount].price, quotes[index+2*sampleCount].price
+		median := max(min(a, b), min(max(a, b), c))
+		lowest, highest = min(lowest, median), max(highest, median)
 	}
+	// The margin keeps equal prices out of the first bucket, which also takes all lower ones.
+	margin := (highest-lowest)/4 + 1
+	s.selectInRange(quantiles, quotes, 0, 0, lowest-min(lowest, margin), highest+min(^highest, margin))
+}
 
+// selectInBucket is selectQuantiles for quotes above a weight of cumulative, after pass passes.
+func (s *selector) selectInBucket(quantiles []quantile, quotes []quote, cumulative uint64, pass int) {
+	if len(quotes) <= maxRankedCount {
+		selectByRank(quantiles, quotes, cumulative)
+		return
+	}
+	lowest, highest := ^NoPrice, NoPrice
+	for _, q := range quotes {
+		lowest, highest = min(lowest, q.price), max(highest, q.price)
+	}
+	if lowest < highest {
+		s.selectInRange(quantiles, quotes, cumulative, pass, lowest, highest)
+		return
+	}
+	for index := range quantiles {
+		quantiles[index].price = lowest
+	}
+}
+
+// selectInRange divides the prices from lowest to highest into buckets, and continues in those that hold a quantile.
+func (s *selector) selectInRange(quantiles []quantile, quotes []quote, cumulative uint64, pass int, lowest, highest Price) {
+	var h histogram
+	next := s.next[pass*len(s.buckets[0]):][:len(quotes)]
+	h.addQuotes(quotes, next, lowest, uint(max(0, bits.Len32(uint32(highest-lowest))-bucketBits)))
 	for bucket := 0; len(quantiles) > 0; bucket++ {
-		end := cumulative + bucketWeights[bucket]
-		count := 0
-		for count < len(quantiles) && end >= quantiles[count].weight {
-			count++
+		for ; cumulative+h.weights[bucket] < quantiles[0].weight; bucket++ {
+			cumulative += h.weights[bucket]
 		}
-		if count > 0 {
-			s.selectQuantiles(quantiles[:count], s.collectBucket(heads[bucket], set.quotes[len(set.quotes):]), cumulative)
-			quantiles = quantiles[count:]
+		end, quantileCount := cumulative+h.weights[bucket], 1
+		for quantileCount < len(quantiles) && quantiles[quantileCount].weight <= end {
+			quantileCount++
 		}
-		cumulative = end
+		inBucket := s.buckets[pass][:0]
+		for link := h.heads[bucket]; link != 0; link = next[link-1] {
+			inBucket = append(inBucket, quotes[link-1])
+		}
+		s.selectInBucket(quantiles[:quantileCount], inBucket, cumulative, pass+1)
+		quantiles, cumulative = quantiles[quantileCount:], end
 	}
 }
 
-// collectBucket appends the list that starts at head to quotes.
-func (s *selector) collectBucket(head quote, quotes []quote) quoteSet {
-	lowest, highest := ^NoPrice, MinPrice
-	for q := head; q != 0; q = s.next[uint32(q)] {
-		quotes = append(quotes, q)
-		lowest, highest = min(lowest, q.getPrice()), max(highest, q.getPrice())
-	}
-	return quoteSet{quotes, lowest, highest}
+// histogram has the weight of each bucket, and the first link of its list.
+type histogram struct {
+	weights [bucketCount]uint64
+	heads   [bucketCount]uint16
 }
 
-func (s *selector) selectBySorting(quantiles []quantile, set quoteSet, cumulative uint64) {
-	if set.lowest != set.highest {
-		slices.Sort(set.quotes)
+// addQuotes uses buckets of 1<<shift prices from lowest on. The outer ones also take the prices beyond them.
+func (h *histogram) addQuotes(quotes []quote, next []uint16, lowest Price, shift uint) {
+	next = next[:len(quotes)]
+	for index, q := range quotes {
+		offset := int64(q.price) - int64(lowest)
+		bucket := offset &^ (offset >> 63) >> (shift % 64)
+		bucket = (bucket | (bucketCount-1-bucket)>>63) & (bucketCount - 1)
+		h.weights[bucket] += q.weight
+		next[index], h.heads[bucket] = h.heads[bucket], uint16(index+1)
 	}
-	for _, q := range set.quotes {
-		cumulative += s.weights[uint32(q)]
-		for len(quantiles) > 0 && cumulative >= quantiles[0].weight {
-			quantiles[0].price = q.getPrice()
-			quantiles = quantiles[1:]
+}
+
+// selectByRank is selectQuantiles for few quotes.
+func selectByRank(quantiles []quantile, quotes []quote, cumulative uint64) {
+	for index := range quantiles {
+		quantiles[index].price = ^NoPrice
+	}
+	for _, candidate := range quotes {
+		weight := cumulative
+		for _, q := range quotes {
+			weight += q.weight & -toBit(q.price <= candidate.price)
+		}
+		for index := range quantiles {
+			q := &quantiles[index]
+			q.price = min(q.price, candidate.price|Price(-toBit(weight < q.weight)))
 		}
 	}
+}
+
+// toBit compiles without a branch. Its negation is a mask.
+func toBit(condition bool) uint64 {
+	if condition {
+		return 1
+	}
+	return 0
 }

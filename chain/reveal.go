@@ -89,8 +89,16 @@ func CompareHashes(a, b Hash) int { return bytes.Compare(a[:], b[:]) }
 // Encode returns the canonical encoding.
 func (r *Reveal) Encode() []byte { return r.encode(nil) }
 
+// AppendEncoding appends the output of Encode to buffer.
+func (r *Reveal) AppendEncoding(buffer []byte) []byte { return r.encode(buffer) }
+
 // DecodeReveal decodes the output of Reveal.Encode.
 func DecodeReveal(data []byte) (*Reveal, error) { return decodeAll("reveal", data, (*Reveal).decode) }
+
+// DecodeRevealInPlace is DecodeReveal for a caller that keeps data and never modifies it. The Bounds share its memory.
+func DecodeRevealInPlace(data []byte) (*Reveal, error) {
+	return decodeAll("reveal", data, (*Reveal).decodeInPlace)
+}
 
 func (r *Reveal) encode(e encoder) encoder { return r.encodeOpening(e.uint16(r.Member)) }
 
@@ -101,20 +109,18 @@ func (r *Reveal) encodeOpening(e encoder) encoder {
 	for index, price := range r.Prices {
 		binary.BigEndian.PutUint32(codes[4*index:4*index+4], uint32(price))
 	}
-	e = e[:len(e)+len(codes)]
-	for _, bounds := range r.Bounds {
-		e = bounds.encode(e)
-	}
-	return e.fixed(r.Closed)
+	return e[:len(e)+len(codes)].fixed(viewBounds(r.Bounds)).fixed(r.Closed)
 }
 
 func (r *Reveal) decode(d *decoder) {
+	r.decodeInPlace(d)
+	r.Bounds = slices.Clone(r.Bounds)
+}
+
+// decodeInPlace leaves r.Bounds in the memory of d.
+func (r *Reveal) decodeInPlace(d *decoder) {
 	r.decodeFormat1(d)
-	codes := d.take(boundsSize * len(r.Prices))
-	r.Bounds = make([]Bounds, len(codes)/boundsSize)
-	for index := range r.Bounds {
-		r.Bounds[index] = decodeBounds(codes[boundsSize*index:][:boundsSize])
-	}
+	r.Bounds = viewCodes(d.take(boundsSize * len(r.Prices)))
 	r.Closed = NewBitmap(len(r.Prices))
 	d.fixed(r.Closed)
 }
@@ -124,9 +130,10 @@ func (r *Reveal) decodeFormat1(d *decoder) {
 	r.Member = d.uint16()
 	d.fixed(r.Salt[:])
 	r.SampledAtMs, r.Approvals = d.int64(), d.hashes()
-	r.Prices = make([]Price, d.count(4))
-	codes := d.take(4 * len(r.Prices))
-	for index := range r.Prices {
-		r.Prices[index] = Price(binary.BigEndian.Uint32(codes[4*index:]))
+	prices := make([]Price, d.count(4))
+	codes := d.take(4 * len(prices))
+	for index := range prices {
+		prices[index] = Price(binary.BigEndian.Uint32(codes[4*index : 4*index+4]))
 	}
+	r.Prices = prices
 }

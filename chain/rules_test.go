@@ -298,3 +298,29 @@ func TestAncestorMustHaveTheSameHistory(t *testing.T) {
 	_, err := later.VerifyAncestor(&rounds[1].Header, must(window.Prove(2, 1)))
 	require.ErrorIs(t, err, chain.ErrNotAncestor)
 }
+
+// A verifier that jumps to a header has no parent to compare it with.
+func TestNoCertificateProvesAHeaderWithAnIncarnationAboveItsRound(t *testing.T) {
+	builder := chaintest.NewBuilder(4, 1, genesisTimeMs)
+	builder.Restart(3)
+	round, _ := builder.Extend(chaintest.Options{})
+	header, committee := &round.Header, builder.Tip.Committee
+	require.Equal(t, header.Round, header.Incarnation)
+	require.NoError(t, header.Verify(header.NetworkID, committee, &round.Certificate))
+
+	header.Incarnation++
+	builder.Tip.Header = header
+	for _, certificate := range []chain.Certificate{builder.Certify(header, chain.Finalize, 3), builder.Restart(9)} {
+		require.ErrorContains(t, header.VerifyLink(header.NetworkID, committee, &certificate), "has incarnation 4")
+	}
+}
+
+func TestCloseVoteConflictsWithNoVote(t *testing.T) {
+	closeVote := chain.Vote{Kind: chain.Close, BlockHash: chain.Hash{1}}
+	for _, other := range []chain.Vote{
+		{Kind: chain.Notarize, BlockHash: chain.Hash{2}}, {Kind: chain.Nullify}, {Kind: chain.Finalize, BlockHash: chain.Hash{2}},
+	} {
+		require.False(t, closeVote.ConflictsWith(other), other.Kind)
+		require.False(t, other.ConflictsWith(closeVote), other.Kind)
+	}
+}

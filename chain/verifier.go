@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -45,12 +44,12 @@ type Verifier interface {
 	VerifyClaims(claims ...Claim) bool
 }
 
-// StandardVerifier verifies Ed25519 with the standard library and BLS12-381 with blst.
+// StandardVerifier verifies Ed25519 with tables of the most recently used keys, and BLS12-381 with blst.
 type StandardVerifier struct{}
 
 // Verify implements Verifier.
 func (StandardVerifier) Verify(key MemberKey, message []byte, signature Signature) bool {
-	return ed25519.Verify(key[:], message, signature[:])
+	return verifyEd25519(key, message, signature)
 }
 
 // Aggregate implements Verifier. The subgroup check is left to the verification of the sum.
@@ -64,6 +63,15 @@ func (StandardVerifier) Aggregate(shares ...Share) (BLSSignature, bool) {
 		}
 	}
 	return BLSSignature(points.Add().Compress()), true
+}
+
+// Uncompress returns s as a summand of Aggregate, which rejects the result for a malformed signature.
+func (s BLSSignature) Uncompress() Share {
+	point := new(blst.P1Affine).Uncompress(s[:])
+	if point == nil {
+		return Share{compressedPointFlag}
+	}
+	return Share(point.Serialize())
 }
 
 // VerifyClaims implements Verifier. Several claims are one randomized batch on all cores, which

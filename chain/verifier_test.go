@@ -139,6 +139,17 @@ func TestAggregateRejectsMalformedShares(t *testing.T) {
 	}
 }
 
+func TestUncompressedSignatureIsASummandUnlessMalformed(t *testing.T) {
+	message := []byte("message")
+	lateShare := chaintest.NewKey(2).SignShare(message)
+	sum, ok := verifier.Aggregate(signAggregate(message, 0, 1).Uncompress(), lateShare)
+	require.True(t, ok)
+	require.Equal(t, signAggregate(message, 0, 1, 2), sum)
+
+	_, ok = verifier.Aggregate(chain.BLSSignature{}.Uncompress(), lateShare)
+	require.False(t, ok)
+}
+
 func TestClaimWithoutValidSignerKeysFails(t *testing.T) {
 	message, identity := []byte("message"), chain.BLSSignature{0xc0}
 	require.False(t, verifier.VerifyClaims(chain.Claim{Committee: newWeightedBuilder().Tip.Committee, Signers: newBitmap(5),

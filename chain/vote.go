@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// VoteKind is one of the three votes of Simplex agreement, or Restart.
+// VoteKind is one of the three votes of Simplex agreement, Restart or Close.
 type VoteKind uint8
 
 // The vote kinds.
@@ -16,6 +16,8 @@ const (
 	Finalize
 	// Restart is no vote. It is the kind of the certificate that a restart gives its base.
 	Restart
+	// Close promises to vote for no commit outside the seal that it names. Its certificate decides no block, and no document has one.
+	Close
 )
 
 const voteDomain = "vote"
@@ -26,6 +28,9 @@ var voteKindNames = []string{Notarize: "notarize", Nullify: "nullify", Finalize:
 func (k VoteKind) IsValid() bool { return k >= Notarize && k <= Finalize }
 
 func (k VoteKind) String() string {
+	if k == Close {
+		return "close"
+	}
 	if !k.IsValid() && k != Restart {
 		return fmt.Sprintf("VoteKind(%d)", uint8(k))
 	}
@@ -59,7 +64,7 @@ func (v Vote) Message(scope Scope, height uint64) []byte {
 
 // ConflictsWith reports whether no honest member casts both votes at one height.
 func (v Vote) ConflictsWith(other Vote) bool {
-	if v.View != other.View {
+	if v.View != other.View || v.Kind == Close || other.Kind == Close {
 		return false
 	}
 	if v.Kind == other.Kind {

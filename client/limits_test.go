@@ -127,7 +127,8 @@ func TestPageOfInflatedRoundsEndsAtItsByteLimit(t *testing.T) {
 
 // It is not parallel, because it measures the heap of the process.
 func TestAverageRetainsNoPaddingOfItsPages(t *testing.T) {
-	const roundCount, paddingBytes = 40, 1 << 20
+	// A page with much more padding is refused for its size.
+	const roundCount, paddingBytes = 160, 256 << 10
 	network := newNetwork(roundCount)
 	var heapSizes []uint64
 	host := newMemoryHost(network).overridePath("/v1/rounds", func(request *http.Request) (*http.Response, error) {
@@ -152,8 +153,13 @@ func TestAverageRetainsNoPaddingOfItsPages(t *testing.T) {
 func TestOversizedAndRedirectedAnswersAreRefused(t *testing.T) {
 	t.Parallel()
 	network, ctx := newNetwork(1), newContext(t)
-	endless := startDishonestNode(t, network, "/", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		for chunk := bytes.Repeat([]byte{1}, 1<<16); ; {
+	endless := startDishonestNode(t, network, "/", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		// Each filler is well formed, so that only its length is refused.
+		filler := byte(' ')
+		if r.URL.Query().Get("format") == "binary" {
+			filler = 1
+		}
+		for chunk := bytes.Repeat([]byte{filler}, 1<<16); ; {
 			if _, err := w.Write(chunk); err != nil {
 				return
 			}

@@ -317,8 +317,8 @@ func TestSharedCheckpointFileKeepsATruncation(t *testing.T) {
 	})
 }
 
-// newRivalOfBase returns a chain that ends with another round 5 than the base of newRestartedNetwork.
-func newRivalOfBase() *apitest.Network {
+// newConflictingBase returns a chain that ends with another round 5 than the base of newRestartedNetwork.
+func newConflictingBase() *apitest.Network {
 	rival := newNetwork(4)
 	rival.AddRound(newConstantPrices(chain.MinPrice))
 	return rival
@@ -328,7 +328,7 @@ func TestUncertifiedRivalBaseIsATruncation(t *testing.T) {
 	t.Parallel()
 	network, expected := newRestartedNetwork(false), &client.TruncatedError{BaseRound: 4, Restart: 10, LostRound: 5}
 	openClient := func(t *testing.T, host memoryHost) *client.Client {
-		options := newOptionsWithCheckpoint(t, newRivalOfBase())
+		options := newOptionsWithCheckpoint(t, newConflictingBase())
 		options.OnTruncation = func(*client.TruncatedError) {}
 		return newMemoryClient(t, network, options, host)
 	}
@@ -352,9 +352,9 @@ func TestUncertifiedRivalBaseIsATruncation(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrFork)
 	})
 	t.Run("invalid certificate", func(t *testing.T) {
-		lying := newRestartedNetwork(false)
-		lying.Rounds[5].Certificate = lying.Rounds[4].Certificate
-		_, err := openClient(t, newMemoryHost(lying)).GetLatestRound(newContext(t))
+		faulty := newRestartedNetwork(false)
+		faulty.Rounds[5].Certificate = faulty.Rounds[4].Certificate
+		_, err := openClient(t, newMemoryHost(faulty)).GetLatestRound(newContext(t))
 		require.ErrorIs(t, err, client.ErrUnverifiable)
 		require.NotErrorIs(t, err, client.ErrFork)
 	})
@@ -363,7 +363,7 @@ func TestUncertifiedRivalBaseIsATruncation(t *testing.T) {
 func TestSubscriptionResumesAfterAnUncertifiedRivalBase(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		before, network := newRivalOfBase(), newRestartedNetwork(false)
+		before, network := newConflictingBase(), newRestartedNetwork(false)
 		host := newMemoryHost(network).overrideUntil(time.Now().Add(time.Second), newMemoryHost(before))
 		oracle := newMemoryClient(t, network, client.Options{OnTruncation: func(*client.TruncatedError) {}}, host)
 		subscription := oracle.Subscribe(t.Context(), 1)

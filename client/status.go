@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -53,7 +54,12 @@ func (c *Client) GetMemberStats(ctx context.Context, from, to uint64) (*StatsRep
 		if _, err := c.fetchStatus(ctx, e); err != nil {
 			return nil, err
 		}
-		return apiclient.GetJSON[StatsReport](ctx, e, "/v1/members/stats?"+query.Encode(), schema.MaxReportElements)
+		report, err := apiclient.GetJSON[StatsReport](ctx, e, "/v1/members/stats?"+query.Encode(), schema.MaxReportElements)
+		if refusal, ok := errors.AsType[*schema.Error](err); ok && refusal.Code == schema.CodeBadRequest {
+			// The endpoint is available. Its limit is its own, so the next one may accept the range.
+			return nil, fmt.Errorf("the endpoint refuses the range of rounds: %w", refusal)
+		}
+		return report, err
 	})
 }
 

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +27,35 @@ func TestUpdateProvesTheLatestRound(t *testing.T) {
 	network.AdvanceClock(time.Minute)
 	_, err = oracle.GetUpdate(newContext(t), pairs, options)
 	require.ErrorIs(t, err, client.ErrStale)
+}
+
+// certificateObserver is a transport that is called before each request for late votes.
+type certificateObserver func(*http.Request)
+
+func (observe certificateObserver) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(request.URL.Path, "/certificate") {
+		observe(request)
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestWaitForLateVotesReturnsNoStaleUpdate(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(3)
+	var requestTimeout time.Duration
+	transport := certificateObserver(func(request *http.Request) {
+		deadline, _ := request.Context().Deadline()
+		requestTimeout = time.Until(deadline)
+		network.AdvanceClock(time.Minute)
+	})
+	oracle := newClient(t, network, client.Options{HTTPClient: &http.Client{Transport: transport}}, startNode(t, network).URL)
+	staleAt := time.UnixMilli(network.Genesis.QuoteTimeMs(&network.Rounds[3].Header) + network.Genesis.MaxPriceAgeMs())
+	network.AdvanceClock(staleAt.Sub(network.Now()) - time.Second)
+
+	_, err := oracle.GetUpdate(newContext(t), []string{"BTC-USD"}, evm.Options{})
+	require.ErrorIs(t, err, client.ErrStale)
+	require.NotZero(t, requestTimeout)
+	require.LessOrEqual(t, requestTimeout, time.Second/2, "an endpoint that does not answer must leave the round fresh")
 }
 
 // A history proof makes the certificate of a past round unnecessary for a client, but a contract needs it.

@@ -9,7 +9,7 @@ const EMBEDDED_CONTRACTS = ['PriceVerifier', 'PriceAdapter'];
 const paths = ['src', 'test'].flatMap((directory) => fs.readdirSync(directory).map((name) => `${directory}/${name}`));
 const sources = Object.fromEntries(paths.map((path) => [path, { content: fs.readFileSync(path, 'utf8') }]));
 // The manual's example must compile too.
-const [, example] = /```solidity\n(.*?)```/s.exec(fs.readFileSync('../docs/contracts.md', 'utf8'));
+const [, example] = /```solidity\n(.*?)```/s.exec(fs.readFileSync('../docs/guides/contracts.md', 'utf8'));
 sources['Example.sol'] = { content: `// SPDX-License-Identifier: Apache-2.0\npragma solidity ^0.8.28;\n${example}` };
 const settings = {
   viaIR: true,

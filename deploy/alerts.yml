@@ -156,6 +156,23 @@ groups:
         annotations:
           summary: A second process has run with this node's key. oracle doctor gives its address.
 
+      - alert: OracleSignerUnreachable
+        expr: oracle_signer_reachable == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The separate signer does not answer this node, or refuses it, so the node cannot vote. Run oracle doctor.
+
+      - alert: OracleStandbyNotReady
+        # The active node reports a standby that is not scraped, for a day. A member that has never had one is silent.
+        expr: >-
+          oracle_signer_has_standby == 0 and oracle_signer_reachable == 1
+          and (oracle_signer_active == 0 or max_over_time(oracle_signer_has_standby[1d]) == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No standby is ready to take over from the active node. Run oracle doctor on the standby.
+
       - alert: OracleFork
         expr: oracle_forks > 0
         labels: {severity: critical}

@@ -142,3 +142,31 @@ tests:
         eval_time: 8h
         exp_samples:
           - {labels: '{alertname="OracleDiskFillingUp", instance="bad"}', value: 1}
+  # "alone" has never had a standby, "left" has lost one, "lagging" is a standby that is not ready, and "switched" has just taken over.
+  - interval: 1m
+    input_series:
+      - {series: 'oracle_signer_reachable{instance="good"}', values: 1x20}
+      - {series: 'oracle_signer_active{instance="good"}', values: 1x20}
+      - {series: 'oracle_signer_has_standby{instance="good"}', values: 1x20}
+      - {series: 'oracle_signer_reachable{instance="alone"}', values: 1x20}
+      - {series: 'oracle_signer_active{instance="alone"}', values: 1x20}
+      - {series: 'oracle_signer_has_standby{instance="alone"}', values: 0x20}
+      - {series: 'oracle_signer_reachable{instance="left"}', values: 1x20}
+      - {series: 'oracle_signer_active{instance="left"}', values: 1x20}
+      - {series: 'oracle_signer_has_standby{instance="left"}', values: 1x5 0x14}
+      - {series: 'oracle_signer_reachable{instance="lagging"}', values: 1x20}
+      - {series: 'oracle_signer_active{instance="lagging"}', values: 0x20}
+      - {series: 'oracle_signer_has_standby{instance="lagging"}', values: 0x20}
+      - {series: 'oracle_signer_reachable{instance="switched"}', values: 1x19 0}
+      - {series: 'oracle_signer_active{instance="switched"}', values: 0x16 1x3}
+      - {series: 'oracle_signer_has_standby{instance="switched"}', values: 1x16 0x3}
+      - {series: 'oracle_signer_reachable{instance="cut-off"}', values: 1x5 0x14}
+      - {series: 'oracle_signer_active{instance="cut-off"}', values: 1x5 0x14}
+      - {series: 'oracle_signer_has_standby{instance="cut-off"}', values: 1x5 0x14}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="OracleSignerUnreachable", instance="cut-off"}', value: 1}
+          - {labels: '{alertname="OracleStandbyNotReady", instance="left"}', value: 1}
+          - {labels: '{alertname="OracleStandbyNotReady", instance="lagging"}', value: 1}

@@ -1,2 +1,2 @@
-// Package examples has programs that use the SDK, and the test that runs every snippet of docs/sdk.md.
+// Package examples has programs that use the SDK, and the tests of the integration guides and of docs/worked-example.md.
 package examples

@@ -30,7 +30,7 @@ const (
 )
 
 var (
-	snippetPattern = regexp.MustCompile("(?ms)^```(\\w*)\n(.*?)^```$")
+	snippetPattern = regexp.MustCompile("(?ms)^ *```(\\w*)\n(.*?)^ *```$")
 	urlPattern     = regexp.MustCompile(`https?://[^\s"]+`)
 )
 
@@ -42,33 +42,47 @@ type manual struct {
 	directory   string
 	repository  string
 	environment []string
+	// hasUnexecutedGo means that a Go snippet was saved after the last `go run .`.
+	hasUnexecutedGo bool
 }
 
 func TestEverySnippetOfTheManualRuns(t *testing.T) {
-	page, err := os.ReadFile("../docs/sdk.md")
-	require.NoError(t, err)
 	m := newManual(t)
-	snippets := snippetPattern.FindAllStringSubmatch(string(page), -1)
-	require.NotEmpty(t, snippets)
+	// The engine runs first, because it adds the round that the other page reads.
+	m.runPage("liquidation-engine.md")
+	m.runPage("sdk.md")
+}
 
-	for _, snippet := range snippets {
-		text := urlPattern.ReplaceAllString(snippet[2], m.node.URL)
-		if snippet[1] == "go" {
-			m.runEngine(text)
-			continue
-		}
-		require.Equal(t, "sh", snippet[1], "language of the snippet %q", text)
-		for line := range strings.Lines(text) {
-			m.runCommand(line)
+// runPage runs the commands of a guide in a new directory, and saves its Go snippets there.
+func (m *manual) runPage(name string) {
+	page, err := os.ReadFile(filepath.Join("../docs/guides", name))
+	require.NoError(m.t, err)
+	m.directory = filepath.Dir(m.network.WriteGenesis(m.t))
+	snippets := snippetPattern.FindAllStringSubmatch(string(page), -1)
+	require.NotEmpty(m.t, snippets)
+
+	for index, snippet := range snippets {
+		switch language, text := snippet[1], urlPattern.ReplaceAllString(snippet[2], m.node.URL); language {
+		case "go":
+			require.NoError(m.t, os.WriteFile(filepath.Join(m.directory, fmt.Sprintf("snippet%d.go", index)), []byte(text), 0o600))
+			m.hasUnexecutedGo = true
+		case "sh":
+			for line := range strings.Lines(text) {
+				m.runCommand(strings.TrimSpace(line))
+			}
+		default:
+			require.Equal(m.t, "text", language, "language of the snippet %q", text)
 		}
 	}
+	require.False(m.t, m.hasUnexecutedGo, "%s has a Go snippet that no later `go run .` executes", name)
 }
 
 func newManual(t *testing.T) *manual {
 	network := apitest.NewNetwork(4, 1, time.Now().Add(-exportedRound*period))
 	network.Genesis.PeriodMs = period.Milliseconds()
 	network.Tip.Header = network.Genesis.Header()
-	network.AddRound(chaintest.Options{Round: exportedRound - 1, Price: func(int, int) chain.Price { return chain.NoPrice }})
+	addRound(network, exportedRound-10, parsePrice(t, "60000"))
+	addRound(network, exportedRound-1, chain.NoPrice)
 
 	programs := t.TempDir()
 	require.NoError(t, testbuild.BuildPrograms(programs, "cmd/oracle"))
@@ -78,7 +92,6 @@ func newManual(t *testing.T) *manual {
 		t:          t,
 		network:    network,
 		node:       network.StartNode(t, apitest.NodeOptions{}),
-		directory:  filepath.Dir(network.WriteGenesis(t)),
 		repository: repository,
 		environment: append(
 			os.Environ(),
@@ -101,31 +114,42 @@ func (m *manual) newCommand(ctx context.Context, directory, line string) *exec.C
 }
 
 func (m *manual) runCommand(line string) {
+	if line == "go run ." || strings.HasPrefix(line, "go run . ") {
+		m.hasUnexecutedGo = false
+	}
 	switch {
 	case strings.HasPrefix(line, "go run ./examples/"):
 		line = strings.Replace(line, "genesis.json", filepath.Join(m.directory, "genesis.json"), 1)
 		m.runService(m.repository, line, func(waitForText func(string)) { waitForText("opened 2000000 accounts") })
+		return
+	case strings.HasPrefix(line, "go run . "):
+		m.runEngine(line)
 		return
 	case strings.HasPrefix(line, "go get"):
 		// The module under test replaces its published version.
 		m.runCommand(fmt.Sprintf("go mod edit -replace github.com/pico-markets/oracle=%q", m.repository))
 	}
 	output, err := m.newCommand(m.t.Context(), m.directory, line).CombinedOutput()
-	require.NoError(m.t, err, "%s%s", line, output)
+	require.NoError(m.t, err, "%s\n%s", line, output)
+	if line == "go run ." {
+		require.Contains(m.t, string(output), "BTC-USD is 79000 in round 4711")
+	}
 }
 
-// runEngine checks that the engine survives a round without a price, and acts on the next one.
-func (m *manual) runEngine(source string) {
-	require.NoError(m.t, os.WriteFile(filepath.Join(m.directory, "main.go"), []byte(source), 0o600))
-	price, err := chain.ParsePrice("79000")
-	require.NoError(m.t, err)
-
-	m.runService(m.directory, "go run .", func(waitForText func(string)) {
-		waitForText("not liquidating: BTC-USD has no recent upper bound")
-		m.network.AddRound(chaintest.Options{Price: func(int, int) chain.Price { return price }})
+// runEngine checks that the engine values a pair without bounds at twice its last price, and acts on the next bounds.
+func (m *manual) runEngine(line string) {
+	m.runService(m.directory, line, func(waitForText func(string)) {
+		waitForText("round 4710: liquidate insolvent, equity is at most -380000.00 USD")
+		waitForText("round 4710: 2 accounts are open")
+		addRound(m.network, exportedRound, parsePrice(m.t, "79000"))
 		m.node.Sync(m.t)
-		waitForText("liquidate at 79000 in round 4711")
+		waitForText("round 4711: liquidate leveraged, equity is at most -1000.00 USD")
+		waitForText("round 4711: 1 accounts are open")
 	})
+}
+
+func addRound(network *apitest.Network, round uint64, price chain.Price) {
+	network.AddRound(chaintest.Options{Round: round, Price: func(int, int) chain.Price { return price }})
 }
 
 // runService runs a command that does not exit by itself, until check returns.

@@ -83,4 +83,8 @@ A write of 10 KB to a loopback socket took 10.5 µs in the profile. So the limit
 
 The third wrong guess was that half the bytes would halve the time. The first multiproofs were slower than JSON: per subscriber, 6.5 µs built the proof, 9 µs encoded it, and collecting its garbage took 12 µs.
 Each word now has its own base64 padding, which costs 3% in size, so that an event is a concatenation of shared parts. The profile of the rounds alone fell from 500 to 250 ms of CPU per round, of which 105 ms are the writes.
-That is 31 ms on 8 idle cores by calculation. **The target of 50 ms was not shown:** the cores were never idle.
+That is 31 ms on 8 idle cores by calculation. The cores were never idle in those runs.
+
+**On an idle machine the target of 50 ms is missed.** Six runs on 8 of 32 AMD EPYC cores gave 92 to 103 ms in the median round, and 128 to 199 ms in the slowest, with 554 to 624 ms of CPU per round including the setup.
+So the calculation was too optimistic, and the load was not the cause. The time includes the upstream's append, the gateway's verification and two syncs; the remainder is not traced.
+On a real link the 100 MB of a round's proofs would take longer than the target anyway.

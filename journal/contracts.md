@@ -25,7 +25,7 @@ The patches change only the Solidity, and apply to the commit "Lower the gas of 
 | The complete proof | 0 | 9 | 0 |
 
 **The result meets every target with 120 signers (174, 239, 589, and 323 for a handover). With 117 it misses two, by 2% and 1%. Real certificates have 81, and cost 230, 295, 645 and 379.**
-A non-signer costs 1.4k, so certificates with the late votes would save 56k per update, more than all of the above.
+A non-signer costs 1.4k, so certificates with the late votes would save 56k per update, more than all of the above. They were [built later](late-votes.md), which also showed that the 239 for 10 pairs is a favorable sample of about 241.
 
 What failed:
 

@@ -67,7 +67,7 @@ The binary frames now carry coded bounds. The page has no build step, so it deco
 | Question | Rejected | Chosen |
 |---|---|---|
 | When `no_price` is an alert | Always. A healthy devnet has 4 to 6 of 400 pairs too uncertain, so the badge never said "Live", and every weekend would be red | If an open market lacks an estimate or a bound, or over a tenth of all pairs lack a firm price. The tile counts every reason |
-| Spare weight beside an unpriced pair | The weight 0 of that pair, which hid every other margin ([DB1](bug-DB1-unpriced-pair-hides-the-risk.md)) | The weakest firm price. If there is none, the alert uses the counted and connected weight |
+| Spare weight beside an unpriced pair | The weight 0 of that pair, which hid every other margin ([DB1](bugs/DB1-unpriced-pair-hides-the-risk.md)) | The weakest firm price. If there is none, the alert uses the counted and connected weight |
 | The chart's band | `low` to `high`, which was under 1 bps beside a price 68 bps off | The bounds. A missing one reaches the edge of the chart |
 | The truncation alert | As long as the node has an orphan, which is forever. For a day after the newest restart, which any later restart renews | For a day after the first restart that follows the last orphan, at the cost of one request |
 

@@ -122,7 +122,7 @@ Two networks, with periods of 30 s and 3 s, shared the machines for 1,012 s. **E
 
 | | 30 s | 3 s |
 |---|--:|--:|
-| Rounds scheduled, published and [due](../docs/check.md#faults) | 34, 34, 30 | 342, 321, 299 |
+| Rounds scheduled, published and [due](../docs/internals/check.md#faults) | 34, 34, 30 | 342, 321, 299 |
 | From the sample time to the first client, in due rounds: median and maximum | 917 and 11,246 ms | 630 and 2,385 ms |
 | The same to the subscribers of each healthy node: p99 and maximum | 11,475 and 13,670 ms | 2,496 and 13,166 ms |
 | Widest spread of healthy members' samples | 379 ms | 442 ms |

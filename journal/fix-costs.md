@@ -26,4 +26,4 @@ journal/scripts/measure-priced-share.sh bin/oracle-lab out
 | 3, healthy | 83.1 to 83.7 | 520 to 529 / 554 to 611 | 495 to 502 / 512 to 532 | 97 to 99 | 86 to 94 |
 | 3, with the freeze | 42.2 to 43.8 | 527 to 531 / 557 to 631 | 497 to 505 / 516 to 533 | 96 to 98 | 85 to 95 |
 
-[Quiet books](../docs/sampling.md#measured-accuracy) lower the shares.
+[Quiet books](../docs/internals/sampling.md#measured-accuracy) lower the shares.

@@ -1,7 +1,7 @@
 # Format 2: one format for bounds, restarts, history proofs, contracts and overlapping rounds
 
 Five designs each need new signed bytes, and every change of them costs a coordinated switch of all validators. So the format is designed once.
-It is built in [the patch series](variants/format-2/README.md), whose `docs/formats.md` has every byte. **It is not part of the product yet.**
+It is built in [the patch series](variants/format-2/README.md), whose `docs/reference/formats.md` has every byte. **It is not part of the product yet.**
 The gas and size figures below are calculations from a prototype's measurements (about 6,700 gas per stored leaf). [The contracts](contracts.md) have the measured ones.
 
 ## Bounds are one-byte distances, also in results

@@ -3,7 +3,7 @@
 ## Problem
 
 A validator reported one exact price or nothing. A crash with spreads of 150 bps had no price, dispersed venues gave wrong ones, and each fix added
-an exception to the vote. [The manual](../docs/sampling.md#rules) has the new rules and figures. The dating of quotes is unchanged.
+an exception to the vote. [The manual](../docs/internals/sampling.md#rules) has the new rules and figures. The dating of quotes is unchanged.
 All figures are in virtual time. Rules were tuned on network seed 1, random seeds 5000 to 5199 and the regression tests; the manual uses seeds from 880001, and its first version those from 770001.
 
 ## A frozen price must still take a third of the weight
@@ -52,6 +52,7 @@ Seed 880003, 100 pairs and 20 rounds of the freeze, with five random vendors eac
 Nearly all that widening costs comes from the steps of wide books. Without any, 9% of the pairs still lack two live books within 50 bps of the
 estimate, so no rule about moves reaches 95%. The targets of 75% and 85% need the third row, which ignores the only sign of a move beside frozen narrow books.
 All three targets are missed on the whole hour of this seed: 88.9%, 68.7% and 78.6%. Seed 770003 had met the second, with 77.3%.
+Most of that cost was later traced to [fast clocks](source-limits.md#a-fast-clock).
 
 ## Dispersion
 
@@ -59,7 +60,7 @@ All three targets are missed on the whole hour of this seed: 88.9%, 68.7% and 78
 |---|--:|
 | Cover the books if two vendors disagree in the pair | 76 |
 | Also reach every book while three vendors disagree in many pairs | 23 |
-| Cover their midpoints instead | 1 of 4,000, on new seeds ([SO281](bug-SO281-same-dispersed-vendors.md)) |
+| Cover their midpoints instead | 1 of 4,000, on new seeds ([SO281](bugs/SO281-same-dispersed-vendors.md)) |
 | **Also require a width of 16 times the books' gap, up to 2%** | 0 of 4,000, on further new seeds |
 
 Wide books overlap by chance, so one pair cannot show dispersion. A count across pairs therefore remains (`vendorerrors.go`), although the aim was to

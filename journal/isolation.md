@@ -65,7 +65,7 @@ The gateway's copy of the transport lacked timeouts and pings, and stalled for 7
 
 ## The lying endpoint
 
-`internal/faulttest/liar` is a seeded reverse proxy. Each case runs in its own process, so that its peak memory is exact, and any SDK or release can be the runner.
+`internal/faulttest/faultproxy` is a seeded reverse proxy. Each case runs in its own process, so that its peak memory is exact, and any SDK or release can be the runner.
 Virtual time would be quicker, but hides a client that spends its time in pairings, and a gateway needs real sockets. Expected answers come from the generated chain.
 
 The first generator drew every kind of lie independently for each route. On 0fe89c5, 52 of 500 seeds failed, but none through the list of certified headers: a client

@@ -59,10 +59,10 @@ The safety model excuses abstentions that 4f00945 counted. These tests now also 
 | `revealAttack.repeatRequests` | Stopped early | Restored in 7f6dc60 |
 | `TestSyncRepliesArePacedBySize` | 11 MB/s instead of 1 MiB/s | **Still loose.** The rate is KP12's `TestKnownHistoryRequestsSaturateAnUplink` |
 | `TestRequestedRevealsAreLimitedByCountAndBySize` | Deleted | Replaced for published heights by `TestLateRequestsForRevealsAreLimitedByCountAndBySize`. **Not restored** for the current height, where the scheduler replaced the limit |
-| `TestIncumbentsAfterADecision` | Two or three late views instead of one | Replaced with the rule: `TestNewIncumbentLosesTheRoleAfterTwoLateViews`, `TestIncumbentLosesTheRoleOnlyIfLateViewsRecur` |
+| `TestPreviousLeadersAfterADecision` | Two or three late views instead of one | Replaced with the rule: `TestNewPreviousLeaderLosesTheRoleAfterTwoLateViews`, `TestPreviousLeaderLosesTheRoleOnlyIfLateViewsRecur` |
 | `SlowLinks` | A backlog drains at the restored rate | Kept. Queued bytes leave at a link's present rate |
 | `TestEmptyAnnouncementsCannotFailHonestLeaders` | Passed without its fix | Requires no failed honest view since 7f6dc60 |
-| `TestWithheldNotarizationsCannotHaltTheChainAfterAnHonestIncumbent` | Passed without its fix | **Still loose** |
+| `TestWithheldNotarizationsCannotHaltTheChainAfterAnHonestPreviousLeader` | Passed without its fix | **Still loose** |
 | `staletick_test.go` | Did not reach its rule | Restored in a31666b |
 | `slow-late-proposals.json` | Sends no proposal | Unchanged. `TestLateProposalsOfAFaultyLeaderViolateNoInvariant` requires that they are sent |
 | The `production-*` scenarios | 5 of 13 met their bounds | Bounds unchanged, and not run again |
@@ -71,7 +71,7 @@ The safety model excuses abstentions that 4f00945 counted. These tests now also 
 
 | Test | Change | State |
 |---|---|---|
-| `market-vendor-faults` | 4fed70f exempted a round | Restored in 5be5173, and it passes with the fix of [SO61](bug-SO61-bias-unprices-a-round.md) |
+| `market-vendor-faults` | 4fed70f exempted a round | Restored in 5be5173, and it passes with the fix of [SO61](bugs/SO61-bias-unprices-a-round.md) |
 | `market-stream-faults` | 4fed70f exempted a round | Replaced in 5be5173: 0.1% of the results by the lab's model, and 1% of all |
 | `market-streams`, `market-stream-faults`, `market-manual`, `bench-streams`, `production-streams`, the check's schedules | 4cc742f raises the validators' `max_spread_bps` for thin pairs | **Milder** than the default settings. Markets and faults are unchanged. [The share without it](fix-costs.md#share-of-priced-pairs) is measured apart |
 
@@ -124,11 +124,11 @@ A verdict rests on the diff unless it names a mutant or a run. *Undeclared* mean
 
 | Test | Looseness | State |
 |---|---|---|
-| `TestDevnetHandsOverResumesAndStopsItsChildren` (undeclared) | It still requires 400 of 400 priced pairs, but the devnet now has five vendors instead of three, and a larger `max_spread_bps` | **It fails with the old market** ([KE22](bug-KE22-healthy-coverage.md)). In 50 s a devnet priced at most 382 pairs, and 4f00945 all 400 in each of 24 rounds. That market is the expected failure `TestKnownThreeHealthyVendorsLeaveThinPairsUnpriced` |
+| `TestDevnetHandsOverResumesAndStopsItsChildren` (undeclared) | It still requires 400 of 400 priced pairs, but the devnet now has five vendors instead of three, and a larger `max_spread_bps` | **It fails with the old market** ([KE22](bugs/KE22-healthy-coverage.md)). In 50 s a devnet priced at most 382 pairs, and 4f00945 all 400 in each of 24 rounds. That market is the expected failure `TestKnownThreeHealthyVendorsLeaveThinPairsUnpriced` |
 | `market-stream-faults` | The limit on all missing prices rose from 0.1% to 1%, and the model's margin was set after a run | **Still loose** |
 | `TestOperatorsFollowTheManual` | 631c4f5 no longer judges the rounds before the first full one | Kept: those show KE23, which has an expected failure. The old assertion passed 8 of 8 runs without the race detector |
 | `oracle-check`: `freshness`; the gateway's fixture (undeclared) | A syncing gateway may be stale for twice the skew after a start, and the fixture backdates each start by as much | Kept: the documented cost of 87712ca. A mutant that waits 1 s longer fails `TestStartedGatewayIsFreshFromTheRoundAtTwiceTheSkew` |
-| `make liar` (undeclared) | CI runs it alone, not beside three other targets | Kept. Limits and seeds are unchanged. It passed one run beside `make operations`, at a load average of 33 to 43 on 32 cores |
+| `make faultproxy` (undeclared) | CI runs it alone, not beside three other targets | Kept. Limits and seeds are unchanged. It passed one run beside `make operations`, at a load average of 33 to 43 on 32 cores |
 | `TestKnownMembersThatStartAfterAnOverriddenHandoverHaltTheChain` | Its setup waits five periods instead of four | Kept. The override itself now waits four, and the handover follows within 1 s. The limits of the halt and the remedy are unchanged |
 | `TestRepairAndEvidenceFromAnUpstreamThatStartedAtACheckpoint` (undeclared) | Timeouts of 12 s and 3 s became 50 s | Kept, because the first request of each kind must now suffice. The test takes 1.3 s |
 | `TestLatestReadIsNotDelayedByAListOfCertifiedHeaders` (undeclared) | Virtual time bounds no computation. TypeScript counts only CPU time | Kept. The read must now succeed, a mutant that verifies the headers fails, and both old tests pass. Neither Go version detects a larger `MaxHandoverElements` argument |
@@ -154,7 +154,7 @@ A verdict rests on the diff unless it names a mutant or a run. *Undeclared* mean
 | `documents_test.go`, the node's fixture, `TestSlotPoolEvictsFromTheLargestSource` | Moved code |
 | Two new survivors in `AdvanceRecovery` | They only check answers again. That is not proven harmless |
 
-`TestGoSDKBesideALyingEndpoint` exceeded its 10 s in 7 of 8 seeds, under the race detector at a load average of about 50. The hash links of KE18 and KE15 make its instrumented mock servers do more work: on 2 cores the slowest reads took 5.7 to 7.1 s, and 2.6 to 5.4 s before. For a while CI ran that package's race pass alone; it is **restored** to `make race`. Each read has its own client, so no pages could be shared. The lying proxy rebuilt the same documents of up to 4 MiB for each client, and now builds each once. In single runs on 2 busy cores, the CPU time of the servers fell from 11.8 to 7.3 s (8.7 s before the hash links), and the slowest read from 6.3 to 5.7 s. On 32 cores at a load average of about 40, the slowest of 24 cases took 3.0 s. The test is unchanged.
+`TestGoSDKBesideAFaultyEndpoint` exceeded its 10 s in 7 of 8 seeds, under the race detector at a load average of about 50. The hash links of KE18 and KE15 make its instrumented mock servers do more work: on 2 cores the slowest reads took 5.7 to 7.1 s, and 2.6 to 5.4 s before. For a while CI ran that package's race pass alone; it is **restored** to `make race`. Each read has its own client, so no pages could be shared. The lying proxy rebuilt the same documents of up to 4 MiB for each client, and now builds each once. In single runs on 2 busy cores, the CPU time of the servers fell from 11.8 to 7.3 s (8.7 s before the hash links), and the slowest read from 6.3 to 5.7 s. On 32 cores at a load average of about 40, the slowest of 24 cases took 3.0 s. The test is unchanged.
 
 ## Verdicts of testers on the changes after f918483
 

@@ -22,7 +22,7 @@ All ran on one machine of 32 cores, which other tests shared. No run had a wrong
 | The same, as they resumed | 35 to 70 | 5 s | 24 | 972 / 4,655 | 178,852 | 5 nodes served one round 0.6 s late |
 | `upgrade-freeze-hour` | 25 to 200 | 29 s at most | 128 of 128 | 946 / 18,627 | 14,144 | `inclusion`: one pair of round 3, the first after the upgrade. Not traced. No deadline was missed |
 
-All these runs precede the second fix of [SO281](bug-SO281-same-dispersed-vendors.md#a-second-cause), which changed only the dispersed crash in simulation. With 16 validators, both crash scenarios passed. No limit of these three scenarios was changed. One criterion was, [for a reason of its own](lab-measurement.md#criteria-that-real-restarts-and-overload-corrected).
+All these runs precede the second fix of [SO281](bugs/SO281-same-dispersed-vendors.md#a-second-cause), which changed only the dispersed crash in simulation. With 16 validators, both crash scenarios passed. No limit of these three scenarios was changed. One criterion was, [for a reason of its own](lab-measurement.md#criteria-that-real-restarts-and-overload-corrected).
 
 ## What the runs showed
 
@@ -36,8 +36,15 @@ All these runs precede the second fix of [SO281](bug-SO281-same-dispersed-vendor
 ## The other scenarios
 
 They had never run with the fence. Scaled to 15 or 16 validators, these passed: `disks`, `kill-all`, `crashed`, `clock-skew`, `rotating-pauses`, both `storm-pause`, both `byzantine-all`, four of `partition-*`,
-all six `rotate-*`, and the market's except [`market-frozen-vendors`](bug-SO282-lying-third-widens-bounds.md). The first of two runs of `market-manual` had four late members in one round, and so one pair without an estimate.
+all six `rotate-*`, and the market's except [`market-frozen-vendors`](bugs/SO282-lying-third-widens-bounds.md). The first of two runs of `market-manual` had four late members in one round, and so one pair without an estimate.
 
 `oracle-check` ran its short schedule with 11 validators and an upgrade from 9cdf2d5, without clock, disk or network faults. With seed 1, two rounds of 3 s were late at a load average of 120.
 Seed 2 found that a Byzantine member of the test panicked when it forged a round after one of format 1. Repeated after that fix, at a load average of 180, it had five late or skipped rounds in a row, and one late sample. Every other row with a case held, except the three on coverage.
 Release 9cdf2d5 fails those too: with seed 1 it lacks 5.1% of the results of `coverage` and 2.0% of `cold-start`, against 4.8% and 4.1% now.
+
+## On an idle machine, with the finished code
+
+`upgrade-freeze-short` ran once on 30 idle Xeon cores, with the validator code of [the run on separate machines](separate-machines.md), and passed: 14 of 14 rounds, a price age of 295 / 502 ms (p50 / p99), and no wrong price or bound.
+The engine liquidated 578,293 accounts, none wrongfully, and missed 12,275, none at 200 bps. Over the freeze and the crash, 61.3% of the results were firm, and 98.95% bounded, which misses the target of 99.5%.
+
+For a while the run could not start at all, because the lab wrote a new key into the old release's configuration (OP500). No check ran this path, so CI now runs it with four validators. The hour-long run and both crash scenarios were not repeated with 120 validators.

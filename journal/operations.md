@@ -77,7 +77,7 @@ Pairings dominate. `assemble` checks each proof twice, so that an error names th
 
 ## Testing the manual
 
-`test/operations` extracts the code blocks from `docs/operations.md` and runs them, with one working directory per operator. It
+`test/operations` extracts the code blocks from `docs/guides/operations.md` and runs them, with one working directory per operator. It
 approves with the bare quorum, not unanimously, and so found that a member which had not approved a change exited: the store
 demanded the pending document before the replica had fetched it.
 

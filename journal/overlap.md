@@ -3,7 +3,7 @@
 **Problem.** A round started only after its parent was published. With 120 members at a period of 1 s, mixed faults skipped 10 of 30 rounds, and attacks 18 or 19.
 At 500 ms, a healthy network skipped 9 of 30.
 
-**Decision.** Seal heights run side by side, and price heights stay sequential. [The protocol](../docs/protocol.md#overlapping-rounds) has the rules and arguments.
+**Decision.** Seal heights run side by side, and price heights stay sequential. [The protocol](../docs/internals/protocol.md#overlapping-rounds) has the rules and arguments.
 Headers, ballots and restarts keep their meaning. The only change of format is that a commit's validity ignores the parent's round.
 
 ## Results
@@ -80,7 +80,7 @@ shorten it and exclude distant ones. Two such intervals and a failed view give t
 
 | Next step | Expected gain |
 |---|---|
-| Fix and announce the set of reveals before the parent is published. Only `notarize` needs the parent | The leader has collected the sets by then: about 0.5 s per led price height |
+| Fix and announce the set of reveals before the parent is published. Only `notarize` needs the parent | The leader has collected the sets by then: about 0.5 s per led price height. [Later](led-price-heights.md), other changes reached 0.7 s |
 | Votes on sets, with separate shares on headers | No sequential agreement, so 500 ms under attack. It needs a new kind of ballot for restarts |
 | Schedule a change at least K + 1 rounds before its handover | No slot would wait for reveals at an epoch's end. With epochs of 3 rounds at 500 ms, that wait can now skip rounds |
 
@@ -105,4 +105,4 @@ The new commit is e3b0560d, so the figures include format 2. The host was conten
 Overlap ends the skipping at 400 pairs. The lab still reported `deadline` in all but the healthy workload, since those scenario files keep the deadline of one period.
 
 **At 4,000 pairs, the new commit is much slower (CO316).** A round costs about a third more CPU, and a report has 57 bits per pair instead of 32. The cause of the delay is not traced.
-The probable one is that 120 validators then saturate the 32 cores, and that overlapping rounds queue that work, where sequential ones skipped it.
+The probable one is that 120 validators then saturate the 32 cores, and that overlapping rounds queue that work, where sequential ones skipped it. [cpu-per-round.md](cpu-per-round.md) traces it.

@@ -35,7 +35,7 @@ The override also asked each `--url` for later rounds. `restore` fetches them in
 
 ## An unreadable log
 
-A log that fails with EIO counts as lost, but its files stay until the member signs, so that a start on the repaired disk finds it intact ([SE25](bug-SE25-transient-error-discards-log.md)).
+A log that fails with EIO counts as lost, but its files stay until the member signs, so that a start on the repaired disk finds it intact ([SE25](bugs/SE25-transient-error-discards-log.md)).
 The driver took "signs" to mean any record other than a start record. With restarts that was wrong: the promise of an entered restart is a start record, and the member's entry left
 without it. The repaired disk would then have shown an intact log that lacked the promise. This was found by reading, and never in a run.
 
@@ -74,7 +74,7 @@ Four validators with five streams each and 4,000 pairs were restarted in turn at
 | `ok-to-stop` | 3 | 1 of 47, 1 of 49, 0 of 49 | 2,382, 1,171, 3,998 | 9 to 15 |
 
 I first attributed the remaining rounds to the machine's load, which was low. In the one that was inspected, four rounds after a restart, the report of another, healthy member was not counted,
-as in [KP14](bug-KP14-healthy-members-uncounted.md). A committee of four has no spare weight while one member warms up, and no signal can predict a second fault.
+as in [KP14](bugs/KP14-healthy-members-uncounted.md). A committee of four has no spare weight while one member warms up, and no signal can predict a second fault.
 
 ### With bounds
 

@@ -6,7 +6,7 @@
 | `TestRepairKeepsItsRoundsWhileTheOnlyHolderLimitsItsRate` | `TestBackfillKeepsItsRoundsWhileTheOnlyHolderLimitsItsRate`, with the same 40 ignored requests and 8 transfers |
 | `TestStartedGatewayIsFreshFromTheRoundAtTwiceTheSkew` | `TestStartedGatewayIsFreshFromTheNextRound`. The other gateway tests date their start one period earlier, instead of twice the skew |
 | `TestDamagedRunIsRepairedFromSeveralAnswers` | It answers newest first, and no longer expects 503 until the last answer, because each answer links by hash |
-| `TestIdleOutsidersDoNotDelayTheBootstrap` | The same 256 outsiders and limit, against the new bootstrapper |
+| `TestIdleNonMembersDoNotDelayTheBootstrap` | The same 256 outsiders and limit, against the new bootstrapper |
 | `TestLongRetiredKeysCannotReplaceADamagedRound` | It keeps transcripts forever. It expects some that are 30 days old, which the gateway used to fetch before it knew the newest round |
 | `TestSyncResponsesShrinkWithTheBacklog` | The same 128 KiB hold 3 rounds of format 2, instead of 4 |
 | `TestKnownCatchUpOfANeededMemberExceedsAPeriod` | `TestNeededMemberCatchesUp1500RoundsWithinAPeriod` |

@@ -18,3 +18,14 @@ An independent model-made [review](review-bounds-and-restarts.md) has compared t
 | `rotate-kill-all` | Each kill has its own attempt at the handover, instead of one round for all | The same faults and limits. The fence does not resume the round |
 | The lab's inclusion | A member that freezes the announced union is a witness only if no waiting member lacks the entry | Right: such a member never freezes all that it has received |
 | The check's `no-guess` | It allowed an estimate without two live vendors | Weaker, and restored |
+
+## With the merge of the two checkers
+
+[One checker](one-checker.md) lists every check of both tools, and the rules that changed.
+
+| Where | Change | Verdict |
+|---|---|---|
+| The lab's inclusion | A seal may omit a member that had a fault of its own between the newest published round's tick and its commit | Weaker. The protocol's rule Omit requires it |
+| `TestMutatedHistories` | Its cases alter a record instead of audits. "failed audit" is gone, because the record holds no verdicts. A broken link also violates `validity` | `TestMutatedRounds` now runs those wrong rounds through the checker |
+| `TestMutatedRounds` | It requires the expected violation among the checker's, instead of as the only one. Wrong sealed bits are a matter of `validity`, and a weak certificate one of `agreement` | The same twelve wrong rounds fail |
+| `FuzzCheck` | It is `FuzzBuild`, and also varies the bodies of the record | As strict |

@@ -22,7 +22,7 @@ A new process signs nothing in a round that was ticked before it was answered. T
 
 | Test | Required | Requires |
 |---|---|---|
-| `TestReturningMemberJoinsTheCommitsOfAStalledRound`, `TestPulseAfterTheOwnCommitDoesNotStopTheTicks` | The stalled round within 5 s of a start | That after a pause. After a start, the next due round on time (`TestRestartedMemberEndsAStallWithTheNextDueRound`) |
+| `TestReturningMemberJoinsTheCommitsOfAStalledRound`, `TestTickQuorumAfterTheOwnCommitDoesNotStopTheTicks` | The stalled round within 5 s of a start | That after a pause. After a start, the next due round on time (`TestRestartedMemberEndsAStallWithTheNextDueRound`) |
 | `TestFaultyMembersCannotKeepARestartedMemberPassive`, now `...AReturningMemberPassive` | Round 5 within 7 s | That after a partition or an early start, and otherwise round 6 |
 | `TestRestartWithAFastClockSkipsNoRound` | No lost round | None skipped. None unknown if the start is answered before the tick and the others are older than a horizon; otherwise 1, or up to 6 in the first 30 s |
 | `TestNeededMemberCatchesUp600RoundsWithinAPeriod`, `TestFaultyMembersCannotStarveTheCatchUpOfANeededMember` | The round of the start within a period | The catch-up within a period, and the next round on time |
@@ -34,7 +34,7 @@ A new process signs nothing in a round that was ticked before it was answered. T
 | `TestMemberThatLostItsLogDoesNotVoteAtExactlyTwoHeights`, now `...MissesOnlyARoundThatIsTicked` (`replica`) | One round without a vote | That only if the round is ticked |
 
 Two handover tests of `replica` now stop the new members after the second approval, because an earlier stop drops the change.
-`TestKnownSlowEntriesFailAnHonestLeader` (`cmd/oracle-sim`) needed a rare draw, and is now `TestSlowEntriesAndPacketLossMissNoDeadline`; [KP21](bug-KP21-minor-protocol-limits.md) stays open.
+`TestKnownSlowEntriesFailAnHonestLeader` (`cmd/oracle-sim`) needed a rare draw, and is now `TestSlowEntriesAndPacketLossMissNoDeadline`; [KP21](bugs/KP21-minor-protocol-limits.md) stays open.
 
 ## Further tests of fixed bugs
 

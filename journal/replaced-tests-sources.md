@@ -19,7 +19,7 @@ Under their old names:
 
 - `TestSampleCombinesLiveSources`, `TestSupersededQuoteConfirmsOnlyASmallMove`, `TestMaxSpreadOfASourceAppliesOnlyToItsBooks`, `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit`, `TestConfigurationOverridesThePolicyFile` and `TestThinConvertedQuotesAreNotMultipliedByALaterRate` have new expected values, mostly because a local limit no longer makes a price firm.
 - The safety model lets a book that froze before a rise still bound the price from below, and likewise for a fall. That is weaker than before.
-- **Coverage limits that fusion misses** are bounded expected failures of [SO280](bug-SO280-fewer-firm-reports.md). The healthy market's limit on excused abstentions became a floor on its overall share.
+- **Coverage limits that fusion misses** are bounded expected failures of [SO280](bugs/SO280-fewer-firm-reports.md). The healthy market's limit on excused abstentions became a floor on its overall share.
 
 An independent model-made [review](review-bounds-and-restarts.md) has checked this file against the diff of every changed test.
 

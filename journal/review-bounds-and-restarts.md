@@ -16,7 +16,7 @@ A wrong guess: the first 8 runs of the first finding held, which looked like a p
 
 ## The manual
 
-Every procedure of `docs/recovery.md` was followed, and the backup, host move, rolling restart and upgrade of `docs/operations.md`, at periods of 1 s and (except forks and halted handovers) 30 s.
+Every procedure of `docs/guides/recovery.md` was followed, and the backup, host move, rolling restart and upgrade of `docs/guides/operations.md`, at periods of 1 s and (except forks and halted handovers) 30 s.
 The expiry after 14 days and the repair of a damaged round were not. No command failed. The reader had to guess six things, which the manual now states:
 
 - `init` already writes a `checkpoint` line, and a second one is an error.

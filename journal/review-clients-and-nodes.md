@@ -9,7 +9,7 @@ Each fault below has a test that failed before its fix.
 | Fault | Cause | Fix | Test |
 |---|---|---|---|
 | A client or view that was used after `Close` returned a longer branch as fresh, and saved no handover. 0fe89c5 did both checks | Moving them to background tasks tied them to `Close`, which ended those tasks for good | `Close` cancels only the running tasks | `TestReadAfterCloseStill…` (two) |
-| One endpoint delayed a running Go view by its timeouts | The view waited for one stream, and then for that endpoint's handovers | See below | `TestRunningViewDoesNotWaitForTheTimeoutOfItsEndpoint`, `TestRunningViewBesideALyingEndpoint` |
+| One endpoint delayed a running Go view by its timeouts | The view waited for one stream, and then for that endpoint's handovers | See below | `TestRunningViewDoesNotWaitForTheTimeoutOfItsEndpoint`, `TestRunningViewBesideAFaultyEndpoint` |
 | `Subscribe(ctx, 0)`, and so `oracle watch`, started at the stale round of a lagging or lying endpoint | The backlog was skipped only for views | After a stale first round, read the latest round, and leave the stream if that is newer | `TestSubscriptionFromTheLatestRound…` (two) |
 | One endpoint turned `GetLastPrice`'s `stale` into `no_price` | An unsigned `never_priced` ended the read | Ask the other endpoints, as TypeScript does. The lying endpoint's test now accepts only `stale` | `TestEndpointCannotDenyALastPrice` |
 | A forged round that a repair of 0fe89c5 had stored was reported as damage, but still served, and no repair could replace it | The record stayed readable, so it contradicted every honest replacement | The scrub rejects that hash in memory. Expiry uses the child's timestamp too, which the forger cannot choose | `TestStoredRoundOfExpiredKeysThatItsChildDoesNotNameIsReplaced` |
@@ -290,7 +290,7 @@ After the fourth fix, a Go read continues when the committee of a contradicting 
 
 A forged answer to a repeated check raises no alarm, fails no read, and is not requested again (`TestForgedAnswerToARepeatedBranchCheckRaisesNoAlarm`, and in TypeScript).
 The gateway, subscriptions, views, last prices, reads by time, averages and the checkpoint file were read without a finding. No existing assertion changed.
-`internal/faulttest/liar` passed with new seeds: 100 from 930001 in Go, and 40 from 920001 in TypeScript.
+`internal/faulttest/faultproxy` passed with new seeds: 100 from 930001 in Go, and 40 from 920001 in TypeScript.
 
 ### Limits that remain
 
@@ -331,7 +331,7 @@ These were read, not tested. None gives a wrong price without a fork.
 | An authentic round that neither matches nor contradicts | The attempt fails; a repeated check is answered | Passed, since a lying endpoint could as well send the trusted round |
 | Not published, as from a lagging backend behind a load balancer | Postponed | An empty range passes |
 
-`docs/sdk.md` now lists the ways to miss a fork. Beside the limits above, a read checks only the checkpoint that it started from, although a
+`docs/guides/sdk.md` now lists the ways to miss a fork. Beside the limits above, a read checks only the checkpoint that it started from, although a
 concurrent read may advance it, and a round older than the checkpoint causes no request. Nothing was built for them.
 
 ### A hung endpoint prolonged a halt

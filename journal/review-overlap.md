@@ -2,7 +2,7 @@
 
 This review is model-made, by a reviewer that wrote none of the change. It covers [overlapping rounds](overlap.md), the adoption of restarts
 (`replica/incarnations.go`), the fence's bounds, and the restart timeouts at a period of 1 s. The evidence is reading, and the simulator with up to 40 members.
-The scripted attacks have 4 to 13 members. Nothing ran on real processes. All tests below are in `internal/faulttest/sim`.
+The scripted attacks have 4 to 13 members. Nothing ran on real processes. All tests below are in `internal/protocol/scenarios`.
 
 **Verdict.** The first version must not have landed: it could give two answers for a round. With findings 1 to 5 fixed, the change may land, once the [unfinished sweep](#sweeps-of-fresh-seeds) is shown to be no loop in the replica.
 The design's target, no round late or skipped and no timely report excluded at 1 s, is not met in the open cases below.
@@ -17,7 +17,7 @@ The design's target, no round late or skipped and no timely report excluded at 1
 | 4 | **A node truncated a certified round of the live chain.** This code precedes the change, and does not depend on the period | Whether a restart's base was linked was computed on receipt. A sync response in the same batch then stored that base | `TestRestartProofBeforeItsSyncedBaseTruncatesNothing` |
 | 5 | **An excluded timely report** after a late round | Only members that had ticked the previous slot's round were awaited. That tick was still in transit | `TestMemberWhosePreviousTickIsInTransitIsAwaited` |
 
-Finding 1 was a timing rule that broke a premise of a safety argument. `docs/tuning.md` said that no choice there can fork the chain, but the fence
+Finding 1 was a timing rule that broke a premise of a safety argument. `docs/reference/tuning.md` said that no choice there can fork the chain, but the fence
 depends on the rule that **no member originates a tick ahead of its own clock**. Both tests passed with that rule alone disabled.
 Findings 1 to 3 came from reading, and 4 and 5 from fresh seeds.
 

@@ -121,4 +121,4 @@ Then 10 members, with an outage (pause, partition, one-way partition, crash, or 
 | The resume rule perpetuates a gap | Only if a round that starts on time takes over one and a half periods |
 | The tests of package `round` | No assertion was removed or relaxed since a0a1f7a. `deliverTicks` now sends a wall time, as every real status does. Since 0fe89c5 one expectation was reversed on purpose: a round that is a quarter period old is ticked |
 
-[KP16](bug-KP16-clock-spread-skips-rounds.md) later replaced these readings. The reading was then stored with the peer when its status arrives, which is the root fix above. That also removed the cache of the tick count: its gain, at most 3.6 ms of an attacked round's 327, was never measured.
+[KP16](bugs/KP16-clock-spread-skips-rounds.md) later replaced these readings. The reading was then stored with the peer when its status arrives, which is the root fix above. That also removed the cache of the tick count: its gain, at most 3.6 ms of an attacked round's 327, was never measured.

@@ -6,7 +6,7 @@ Every attack ran in the simulator, none on real processes. Unless stated: 120 me
 
 ## Faults
 
-| # | Fault | Before | After | Test in `internal/faulttest/sim` |
+| # | Fault | Before | After | Test in `internal/protocol/scenarios` |
 |--:|---|---|---|---|
 | 1 | Many light members request the seal just before a reveal | The reveal is uncounted with 60, 80 or 100 faulty members | Counted | `replyflood_test.go` |
 | 2 | Empty announcements displace reveals from the relays | View 6 to 10, 3.7 to 9.1 s | View 2, 1.4 s | `relays_test.go` |
@@ -64,11 +64,11 @@ No limit is looser. For each default simulator and replica test, the highest vie
 | Test | Verdict |
 |---|---|
 | `TestWithheldNotarizationsCannotHaltTheChain` | Fails on 3 of 3 seeds with the old exemption rule restored |
-| `TestWithheldNotarizationsCannotHaltTheChainAfterAnHonestIncumbent` | Passes with that rule restored. It now guards only that the incumbent keeps its role |
+| `TestWithheldNotarizationsCannotHaltTheChainAfterAnHonestPreviousLeader` | Passes with that rule restored. It now guards only that the incumbent keeps its role |
 | `TestLateRevealsCannotFailHonestLeaders` | Fails if no relay request is sent. Its third attacked view is now the first with doubled timeouts |
 | `TestEmptyAnnouncementsCannotFailHonestLeaders` | Passes if no relay request is sent, although an honest leader then fails: it asserts only 3 s, as before |
-| `TestSlowIncumbentLosesTheRoleOrCostsAtMostHalfAUnit` | Its workload now drops entry requests, so that a late proposal still matters |
-| The test in `staletick_test.go` | Its round is no longer skipped, so it no longer reaches a pulse for an old round. `TestOldPulseIsNotSampledAtOnceAfterAnEarlierEcho` covers that rule |
+| `TestSlowPreviousLeaderLosesTheRoleOrCostsAtMostHalfAUnit` | Its workload now drops entry requests, so that a late proposal still matters |
+| The test in `staletick_test.go` | Its round is no longer skipped, so it no longer reaches a pulse for an old round. `TestOldTickQuorumIsNotSampledAtOnceAfterAnEarlierAmplification` covers that rule |
 | `TestSafetyPackagesImportNoClockAndNoPolicy` | Allows `cmp`, `errors`, `sync` and two safety packages, and covers two more packages |
 | `slow-late-proposals.json` | Vacuous in both releases: no proposal is sent |
 
@@ -142,7 +142,7 @@ Serving announcers in proportion to their weight is the next thing to try.
 
 A third reviewer attacked the fixes of the second pass. The pass was **not clean**: it found an exclusion at 120 x 400 and a missed deadline at 120 x 4,000, both within budget.
 The exclusion is fixed, and the missed deadline is reduced without a bound. It found no fork, halt, wrong `no_price` or early reveal. Neither fault was caused by those fixes:
-they had limited only one kind of reply. The tests are in `internal/faulttest/sim/staterequests_test.go`, behind `-long`. Nobody has reviewed these changes.
+they had limited only one kind of reply. The tests are in `internal/protocol/scenarios/load/staterequests_test.go`, behind `-long`. Nobody has reviewed these changes.
 
 ## Faults
 
@@ -312,7 +312,7 @@ None of these has a new test.
 | Asking a fast peer again | By calculation, faulty members that alternate fast responses and misses allow about 4 rounds a second, like probes over long links |
 | An extra grace of a quarter period beside the slowest attack at 4,000 pairs | 7.5 s and 8.8 s exceed what slow clocks leave. It needs two earlier rounds beyond the budget, and was not run |
 
-`docs/tuning.md` was wrong on four details, which are corrected: the wait after a round is 12T and at most an eighth of the period, a voter does not nullify before a quorum has voted,
+`docs/reference/tuning.md` was wrong on four details, which are corrected: the wait after a round is 12T and at most an eighth of the period, a voter does not nullify before a quorum has voted,
 a nominee needs more than W/3, and an inherited count can remove an incumbent sooner.
 
 # Sixth pass: the fixes of the fifth, and committee changes

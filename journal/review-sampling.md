@@ -1,7 +1,7 @@
 # Review of the third sampling design
 
 A second reader searched [the vote](sampling.md) for counterexamples, by reading each rule for what it assumes, and with unused seeds.
-Most inputs are in `internal/feed/counterexamples_test.go`. Each failed before its fix, with default settings and a period of 30 s.
+Most inputs are in `frozen_polls_test.go` and `disputed_moves_test.go` of `internal/feed`. Each failed before its fix, with default settings and a period of 30 s.
 
 ## Wrong prices
 
@@ -417,7 +417,7 @@ A stream whose first update ever is in the backlog is late from its start, which
 ### A poll's latency misdated a move
 
 Two books have their last order 50 ms after the reference poll starts, and a third vendor falls to 80 another 50 ms later. Its request takes 150 ms, so that poll shows the fall,
-which was dated before the poll's start (`limits_test.go`). The report was 100 for 232 s. Busy books gave it for 22 s, although the guarantees named only quiet ones.
+which was dated before the poll's start (`move_dating_test.go`). The report was 100 for 232 s. Busy books gave it for 22 s, although the guarantees named only quiet ones.
 
 A move now enters the path at the end of its poll. The first version also gave that date to the rule that a converted quote must follow its rate's move. That unpriced a healthy pair whose
 rate moves, so the rule keeps the earlier estimate (`TestLatencyUnpricesNoPairWhoseRateMoves`). Most mock vendors answer at once, so these figures have 150 ms added to every request:

@@ -78,11 +78,11 @@ Argued, and not run:
 |---|---|
 | `TestSyncRepliesArePacedBySize` | **Looser by design:** 11 MB/s at all times, against 1 MiB/s during a round. That margin had hidden fault 1 |
 | `TestRequestedRevealsAreLimitedByCountAndBySize`, deleted | **Looser by design:** its successor allows each entry once per 4T, which permits the flood of 6 and 7 |
-| `TestIncumbentsAfterADecision` | **Looser by design:** a late leader is removed after two or three late views. New tests cover that |
+| `TestPreviousLeadersAfterADecision` | **Looser by design:** a late leader is removed after two or three late views. New tests cover that |
 | `requireFirstHonestLeader` | It passed without any proposal. Restored |
-| `TestSlowIncumbentLosesTheRoleOrCostsAtMostHalfAUnit` | Also drops forwarded commits. It fails if late incumbents are never removed |
+| `TestSlowPreviousLeaderLosesTheRoleOrCostsAtMostHalfAUnit` | Also drops forwarded commits. It fails if late incumbents are never removed |
 | `TestPacedRequestsWaitInOrderAndOncePerPeer`, deleted | Its queue is gone; `scheduler_test.go` covers the successor |
-| `TestMemberIsServedBeforeOutsidersWithNewKeys`, `TestProbeWaitsOnlyForOneProbeOfEachOtherMember`, `TestEachOfManyMissingRevealsHasEightRelays`, `TestRelayServesOneBoundedRequestOfTheLeaderPerView`, `TestLeaderGetsTheRestOfAnOfferOnceAheadOfOtherRequests` | The same properties, through the scheduler |
+| `TestMemberIsServedBeforeNonMembersWithNewKeys`, `TestProbeWaitsOnlyForOneProbeOfEachOtherMember`, `TestEachOfManyMissingRevealsHasEightRelays`, `TestRelayServesOneBoundedRequestOfTheLeaderPerView`, `TestLeaderGetsTheRestOfAnOfferOnceAheadOfOtherRequests` | The same properties, through the scheduler |
 | `TestRepliesAreLimitedByKind`, `TestRequestsOfManyLightMembersCannotExcludeAReveal`, the two tests moved to `largereveals_test.go` | Stricter: fewer replies, more requests, and the simulator's checks with slow clocks |
 | The simulator's `SlowLinks` | A backlog drains at the restored rate. That is a milder workload, and no limit changed |
 
@@ -154,4 +154,4 @@ Drawing relays by the scheduler's shares was rejected on paper, because 48% of t
 | `EndUrgency` | Read, and its test rerun | Publication now also bounds the copies that remain |
 | `oracle-sim search`, 4 to 13 members | 2,623 runs after all fixes | No violation |
 
-`TestSlowIncumbentLosesTheRoleOrCostsAtMostHalfAUnit` is as strict as before. Its changed fixture only removes a path that helps the voter, and it passes with the earlier fixture too.
+`TestSlowPreviousLeaderLosesTheRoleOrCostsAtMostHalfAUnit` is as strict as before. Its changed fixture only removes a path that helps the voter, and it passes with the earlier fixture too.

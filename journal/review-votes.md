@@ -54,7 +54,7 @@ The slowest round under the faulty aggregators took 2.4 s, with a quarter of old
 
 | Test | Change | Check |
 |---|---|---|
-| `TestLateFreezesCannotFailAnHonestIncumbent` | A false announcement in its script | All 4 seeds fail if `getCollectionEnd` does not wait for late freezers |
+| `TestLateFreezesCannotFailAnHonestPreviousLeader` | A false announcement in its script | All 4 seeds fail if `getCollectionEnd` does not wait for late freezers |
 | `TestLeaderBehaviorsChangeTheProposals` | Drops packets, so that faulty members lead | Same assertions |
 | `TestDisputeSendsTheFirstVoteOfOneHeightToEveryMember` | Renamed | Same body |
 | `signing`: `height_test.go`, `log_test.go` | The argument of `Freeze`, and one more assertion | Fails without the check that the pool has the members |

@@ -180,7 +180,7 @@ profile is flat. It is about 0.1% of a price's age, so the work stopped there.
 
 ## Counterexamples from an independent review
 
-Each is a test in `history_test.go`, `streaming_test.go` or `wrong_prices_test.go` that failed first. The property test had missed them:
+Each is a test of `internal/feed` that failed first. The property test had missed them:
 it runs 24 rounds, on books, with one wrong vendor.
 
 - **The third freeze was published.** The usual silence ignores only the longest one, so two freezes of a minute taught the source and every quote a limit

@@ -39,7 +39,7 @@ These were compared by argument and by the tests named in [the list of replaced 
 
 - The encoder of bounds recomputed a bound before it checked that the distance had a code. The bound `0` then looped forever, so one endpoint could have frozen the process. The seeded mutations of the vectors found it.
 - A lagging endpoint's own tree was tried only after all others had failed, so a hung one stalled history for a timeout. That fallback is now part of each endpoint's attempt.
-- The formats were written from `docs/formats.md`, and matched every vector but one, whose expected lower bound was wrong.
+- The formats were written from `docs/reference/formats.md`, and matched every vector but one, whose expected lower bound was wrong.
 - A past round refreshed a stale checkpoint from whichever endpoint answered first. A lagging one won that race, and the honest round was then refused, because its committee had retired. The mock nodes had not shown it; seed 2 of the lying endpoint did.
 - The request for a base's certificate first waited a whole timeout for a hung endpoint. After the hedge of a range, that exceeded two timeouts in 1 of 150 further cases of the lying endpoint. Half of that wait was not enough, because a stale checkpoint adds a third one: 10.1 s. A range is now also hedged after half a timeout.
 - A gap before an uncertified base was `skipped`, although a node calls it `unknown`.

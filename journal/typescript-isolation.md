@@ -57,7 +57,7 @@ than the next term's first sample time. Retired keys can thus misanswer for the 
 
 ## The lying endpoint
 
-`npm run test:liar -- -v -first-seed S -seeds N` runs the cases of `internal/faulttest/liar`: 14 reads at once, each on its own client, with a timeout of 5 s.
+`npm run test:faultproxy -- -v -first-seed S -seeds N` runs the cases of `internal/faulttest/faultproxy`: 14 reads at once, each on its own client, with a timeout of 5 s.
 
 | SDK | Seeds | Failed | Slowest read | Peak memory |
 |---|---|--:|--:|--:|

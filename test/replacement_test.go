@@ -61,7 +61,7 @@ func (c *cluster) saveCheckpoint(id int) (path string, round uint64) {
 func TestChangeWhoseNewMembersStopIsScheduledAgainAfterTheirReturn(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4, 2, func(spec *devnet.Spec) { spec.EpochRounds = 12 })
-	current, newcomers, proposed := []int{0, 1, 2, 3}, []int{4, 5}, []int{2, 3, 4, 5}
+	current, newMembers, proposed := []int{0, 1, 2, 3}, []int{4, 5}, []int{2, 3, 4, 5}
 	c.start(0, 1, 2, 3, 4, 5)
 	c.requireProgress(current...)
 	next := c.approveMembers(c.Genesis.Committee, current, proposed)
@@ -70,14 +70,14 @@ func TestChangeWhoseNewMembersStopIsScheduledAgainAfterTheirReturn(t *testing.T)
 		activationRound = c.getAdminStatus().ActivationRound
 		return activationRound != 0
 	}, testTimeout, recordInterval)
-	c.kill(newcomers...)
+	c.kill(newMembers...)
 
 	header := c.readUntil(0, "the planned activation", func(snapshot *client.Snapshot) bool {
 		return snapshot.Header.Round >= activationRound
 	}).Header
 	require.Equal(t, c.Genesis.Committee.Hash(), header.CommitteeHash)
 	require.Zero(t, header.PendingCommitteeHash)
-	c.start(newcomers...)
+	c.start(newMembers...)
 	require.Equal(t, next.Hash(), c.requireProgress(proposed...).Header.CommitteeHash)
 }
 

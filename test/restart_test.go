@@ -56,8 +56,8 @@ func TestClusterSurvivesKillsOfAllNodesDuringARound(t *testing.T) {
 }
 
 // requireResumption kills all nodes at a random step, and starts startedCount of them. Those must publish the first round that
-// is due after they are connected, or after delay has passed since their start if that is later.
-func (c *cluster) requireResumption(random *rand.Rand, all []int, startedCount int, delay time.Duration) {
+// is due after they are connected.
+func (c *cluster) requireResumption(random *rand.Rand, all []int, startedCount int) {
 	period := c.Genesis.Period()
 	c.waitForRandomStep(random, 0, c.getNextRound())
 	c.kill(all...)
@@ -71,7 +71,7 @@ func (c *cluster) requireResumption(random *rand.Rand, all []int, startedCount i
 		})
 	}
 	// Members begin a round before it is due, by less than half a period.
-	expectedRound := c.Genesis.RoundAt(time.Now().Add(delay+period/2).UnixMilli()) + 1
+	expectedRound := c.Genesis.RoundAt(time.Now().Add(period/2).UnixMilli()) + 1
 	round, code := c.waitForAnswer(started[0], expectedRound)
 	require.NotNil(c.t, round, "round %d is %s", expectedRound, code)
 
@@ -85,21 +85,20 @@ func TestPowerLossResumesWithTheFirstRoundThatIsDueAfterTheStart(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
 		for range faultsPerSeed {
-			c.requireResumption(random, all, len(all), 0)
+			c.requireResumption(random, all, len(all))
 		}
 	})
 }
 
-// A quorum waits for the absent members, whose rounds a restart must keep. That costs no round at a period above the wait.
+// A quorum waits for the absent members, whose rounds a restart must keep. The rounds that are due meanwhile follow late.
 func TestPowerLossResumesWithABareQuorum(t *testing.T) {
 	skipUnlessDeadlinesAreChecked(t)
 	t.Parallel()
-	const absentMemberWait = 2 * time.Second
-	for period, delay := range map[time.Duration]time.Duration{absentMemberWait / 4: absentMemberWait, absentMemberWait + time.Second: 0} {
+	for _, period := range []time.Duration{500 * time.Millisecond, time.Second, 3 * time.Second} {
 		t.Run(fmt.Sprint("period=", period), func(t *testing.T) {
 			t.Parallel()
 			runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
-				c.requireResumption(random, all, 2*len(all)/3+1, delay)
+				c.requireResumption(random, all, 2*len(all)/3+1)
 			}, func(spec *devnet.Spec) { spec.Period = period })
 		})
 	}
@@ -181,7 +180,7 @@ func TestStandbyReplacesAMemberAndAMemberMovesHosts(t *testing.T) {
 	c.kill(0)
 	c.requireProgress(1, 2, 3, 4)
 
-	// The moved node has no disk either, so it knows the newcomer neither by key nor by address.
+	// The moved node has no disk either, so it knows the new member neither by key nor by address.
 	c.kill(1)
 	c.removeDataDirectory(1)
 	c.moveToSparePort(1)

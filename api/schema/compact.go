@@ -16,7 +16,7 @@ import (
 // CompactMediaType in the Accept header of a stream asks for compact results. A node of an earlier release ignores it.
 const CompactMediaType = "application/vnd.pico-oracle.compact.v1"
 
-// The fields of a result, in the order of their columns and of their flag bits. docs/api.md specifies the coding.
+// The fields of a result, in the order of their columns and of their flag bits. docs/reference/api.md specifies the coding.
 const (
 	estimateField = iota
 	belowField

@@ -58,7 +58,7 @@ func deflateColumns(prefix []byte, columns ...byte) []byte {
 	return output.Bytes()
 }
 
-// The TypeScript SDK's test and docs/api.md have the same example.
+// The TypeScript SDK's test and docs/reference/api.md have the same example.
 func TestCompactResultsMatchTheManualsExample(t *testing.T) {
 	var decoder schema.CompactDecoder
 	_, err := decoder.DecodeResults(deflateColumns([]byte{0, 0, 1, 0},

@@ -2,8 +2,8 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 
@@ -14,6 +14,13 @@ import (
 
 // MaxJSONBytes admits the largest valid committee document.
 const MaxJSONBytes = 8 << 20
+
+// A response may take baseJSONBytes, and maxElementBytes more for each array element that it has begun. The largest
+// element is a Fork of the largest committee, with 10 KB. Both leave room for the fields of later releases.
+const (
+	baseJSONBytes   = 256 << 10
+	maxElementBytes = 16 << 10
+)
 
 // WindowLeafCount is the most leaves in the history window of a latest value.
 const WindowLeafCount = 16
@@ -39,33 +46,49 @@ type FormatError struct{ cause error }
 // Error truncates the message, because it can quote the body.
 func (e *FormatError) Error() string { return fmt.Sprintf("%.300s", e.cause) }
 
-// Decode reads an untrusted JSON body of at most MaxJSONBytes and maxElements array elements into
-// value. The byte limit alone would not bound memory: the two bytes "0," allocate a whole struct.
+// Decode reads an untrusted JSON body of at most maxElements array elements into value. It returns a *FormatError as soon
+// as the body exceeds that count, or the bytes that its elements so far can need, and never reads over MaxJSONBytes.
+// The byte limit alone would not bound memory: the two bytes "0," allocate a whole struct.
 func Decode(body io.Reader, value any, maxElements int) error {
-	data, err := io.ReadAll(io.LimitReader(body, MaxJSONBytes+1))
-	if err != nil {
-		return err
+	recorder := &bodyRecorder{body: body, maxBytes: baseJSONBytes}
+	if err := recorder.readTokens(maxElements); err != nil {
+		return cmp.Or(recorder.err, error(&FormatError{err}))
 	}
-	if len(data) > MaxJSONBytes {
-		return &FormatError{fmt.Errorf("response exceeds %d bytes", MaxJSONBytes)}
-	}
-
-	if err := checkElementCount(data, maxElements); err != nil {
-		return &FormatError{err}
-	}
-	if err := json.Unmarshal(data, value); err != nil {
+	if err := json.Unmarshal(recorder.data.Bytes(), value); err != nil {
 		return &FormatError{err}
 	}
 	return nil
 }
 
-func checkElementCount(data []byte, maxElements int) error {
+// bodyRecorder keeps the data that is read from body, and fails beyond maxBytes.
+type bodyRecorder struct {
+	body     io.Reader
+	maxBytes int
+	data     bytes.Buffer
+	// err is the error of the last Read, unless that is io.EOF.
+	err error
+}
+
+func (r *bodyRecorder) Read(buffer []byte) (int, error) {
+	byteCount, err := r.body.Read(buffer[:min(len(buffer), r.maxBytes+1-r.data.Len())])
+	if r.data.Len()+byteCount > r.maxBytes {
+		byteCount, err = 0, &FormatError{fmt.Errorf("response exceeds %d bytes", r.maxBytes)}
+	}
+	r.data.Write(buffer[:byteCount])
+	if err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a failed read.
+		r.err = err
+	}
+	return byteCount, err
+}
+
+// readTokens reads the body to its end, and raises maxBytes with each array element.
+func (r *bodyRecorder) readTokens(maxElements int) error {
 	// The check for duplicate names would keep every name in memory.
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true))
+	decoder := jsontext.NewDecoder(r, jsontext.AllowDuplicateNames(true))
 	for elementCount := 0; elementCount <= maxElements; {
 		parentKind, _ := decoder.StackIndex(decoder.StackDepth())
 		token, err := decoder.ReadToken()
-		if errors.Is(err, io.EOF) {
+		if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failed read.
 			return nil
 		}
 		if err != nil {
@@ -73,6 +96,7 @@ func checkElementCount(data []byte, maxElements int) error {
 		}
 		if parentKind == '[' && token.Kind() != ']' {
 			elementCount++
+			r.maxBytes = min(MaxJSONBytes, r.maxBytes+maxElementBytes)
 		}
 	}
 	return fmt.Errorf("response has more than %d array elements", maxElements)

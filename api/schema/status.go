@@ -48,6 +48,8 @@ type Status struct {
 	UnwrittenRound uint64 `json:"unwritten_round,omitzero"`
 	// HasUnreadableRounds means that a read error at the node's start hid stored rounds after LatestRound.
 	HasUnreadableRounds bool `json:"has_unreadable_rounds,omitzero"`
+	// HasDamagedRounds means that the node has found damaged stored rounds, and has not replaced them yet.
+	HasDamagedRounds bool `json:"has_damaged_rounds,omitzero"`
 	// IsWritingCommittee means that the write of a committee, which delays later rounds, has not returned.
 	// It is nil from a release that reports no unfinished write.
 	IsWritingCommittee *bool `json:"is_writing_committee,omitzero"`
@@ -55,7 +57,28 @@ type Status struct {
 	ForkRound uint64 `json:"fork_round,omitzero"`
 	// LastOrphanRound is the highest certified round that this node holds and a restart has dropped from the chain, or 0.
 	LastOrphanRound uint64 `json:"last_orphan_round,omitzero"`
+	// ProposalCount is that of /v1/proposals.
+	ProposalCount int `json:"proposal_count,omitzero"`
 	RestartStatus
+	// Signer is nil unless a validator has a separate signer.
+	Signer *SignerStatus `json:"signer,omitempty"`
+}
+
+// The values of SignerStatus.Role.
+const (
+	SignerRoleActive  = "active"
+	SignerRoleStandby = "standby"
+)
+
+// SignerStatus is a validator's view of its separate signer.
+type SignerStatus struct {
+	Role string `json:"role"`
+	// IsReachable means that the signer has answered the last heartbeat. Otherwise the other flags are false.
+	IsReachable bool `json:"is_reachable"`
+	// IsActiveHealthy means that this or another node holds the signer's session, and can take part in rounds.
+	IsActiveHealthy bool `json:"is_active_healthy"`
+	// HasStandby means that this or another node is ready to take over.
+	HasStandby bool `json:"has_standby"`
 }
 
 // RestartStatus is the part of Status that describes restarts. A gateway sets only Incarnation.

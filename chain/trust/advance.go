@@ -72,8 +72,8 @@ func (v *Verifier) CompareHandovers(ctx context.Context, source Source, advance 
 		for index := range page {
 			// Only the retiring keys certify a handover that ends the advance, so its successor alone confirms nothing.
 			last := &advance.To.Header
-			isRival := page[index].CommitteeHash == last.CommitteeHash && page[index].Hash() != last.Hash()
-			if isRival || len(terms) == 1 || page[index].NextCommitteeHash != terms[1].CommitteeHash {
+			isConflicting := page[index].CommitteeHash == last.CommitteeHash && page[index].Hash() != last.Hash()
+			if isConflicting || len(terms) == 1 || page[index].NextCommitteeHash != terms[1].CommitteeHash {
 				return v.reportOtherHandover(ctx, source, advance, terms[0].CommitteeHash, &page[index])
 			}
 			terms = terms[1:]

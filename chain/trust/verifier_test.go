@@ -259,12 +259,12 @@ func TestExpiredRootVerifiesNothing(t *testing.T) {
 
 // The checkpoint alone proves the handover, however many other headers have displaced it from the caches.
 func TestRivalOfAnOldHandoverIsRefusedAfterManyRounds(t *testing.T) {
-	c, rival := newChain(2).handOver(4), newChain(2).handOver(20)
+	c, conflicting := newChain(2).handOver(4), newChain(2).handOver(20)
 	verifier := newVerifier(t, c, 1)
 	for _, round := range c.ExtendWithoutTranscripts(2048) {
 		c.headers = append(c.headers, new(chain.NewCertifiedHeader(round)))
 	}
 	require.NoError(t, c.verifyHeaders(verifier, c.headers[8:]...))
-	require.ErrorIs(t, c.verifyHeaders(verifier, rival.getLatest()), trust.ErrRetired)
+	require.ErrorIs(t, c.verifyHeaders(verifier, conflicting.getLatest()), trust.ErrRetired)
 	require.Len(t, verifier.GetCheckpoint().Terms, 2)
 }

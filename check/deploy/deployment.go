@@ -1,5 +1,5 @@
 // Package deploy generates the networks and the fault schedule of a check, by the commands of
-// docs/operations.md, and turns the recorded fault times into a timeline.
+// docs/guides/operations.md, and turns the recorded fault times into a timeline.
 package deploy
 
 import (

@@ -20,7 +20,7 @@ const (
 	Wipe         Kind = "wipe"             // A crash that deletes the data directory.
 	Damage       Kind = "damage"           // A crash that corrupts every file of the data directory.
 	Byzantine    Kind = scenario.Byzantine // A member runs Byzantine behaviors.
-	Outsider     Kind = "outsider"         // A standby does.
+	NonMember    Kind = "outsider"         // A standby does.
 	DuplicateKey Kind = "duplicate_key"    // A second process runs a copy of the home.
 	ClockStep    Kind = scenario.ClockSkew // The machine's clock is wrong.
 	FullDisk     Kind = "full_disk"        // A file takes all free space.
@@ -60,7 +60,7 @@ var kinds = map[Kind]traits{
 	Wipe:           {effect: verify.Wiped},
 	Damage:         {effect: verify.Wiped},
 	Byzantine:      {keys: scenario.KeySet{Required: "select behaviors", Optional: "network"}, effect: verify.Byzantine},
-	Outsider:       {keys: scenario.KeySet{Required: "behaviors"}, effect: verify.Byzantine},
+	NonMember:      {keys: scenario.KeySet{Required: "behaviors"}, effect: verify.Byzantine},
 	DuplicateKey:   {keys: selectorKeys, effect: verify.Byzantine},
 	ClockStep:      {keys: scenario.KeySet{Required: "select min max"}, effect: verify.Clock},
 	FullDisk:       {keys: scenario.KeySet{Required: "select"}, effect: verify.Degraded},

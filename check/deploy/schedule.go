@@ -71,7 +71,7 @@ func (d *Deployment) addOccurrence(plan *scenario.Plan, o *scenario.Occurrence) 
 	switch fault.Kind {
 	case Crash:
 		fault.Kind = map[string]Kind{scenario.DiskKeep: Crash, scenario.DiskWipe: Wipe, scenario.DiskCorrupt: Damage}[o.Disk]
-	case Outsider:
+	case NonMember:
 		fault.Hosts = []int{plan.Network.Validators}
 	case Rotation:
 		fault.Hosts = slices.Sorted(slices.Values(plan.Committees[0].Members))

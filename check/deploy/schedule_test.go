@@ -67,7 +67,7 @@ func TestOnlyTheByzantinePhaseBeyondTheBudgetOverlapsAWipe(t *testing.T) {
 	deployment := buildFullDeployment(t, "full", 1)
 	var names []string
 	for _, fault := range deployment.Faults {
-		if (fault.Kind == Byzantine || fault.Kind == Outsider) && deployment.OverlapsWipe(fault) {
+		if (fault.Kind == Byzantine || fault.Kind == NonMember) && deployment.OverlapsWipe(fault) {
 			names = append(names, fault.Name)
 			require.Contains(t, fault.Behaviors, "withhold_certificates")
 		}

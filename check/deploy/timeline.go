@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pico-markets/oracle/check/verify"
 )
@@ -13,6 +14,8 @@ const (
 	warmUpMs = 60_000
 	// clockToleranceMs bounds the offset between the clocks of injectors and recorders.
 	clockToleranceMs = 100
+	// From this period on, a network must serve each round within one period, although the guarantees allow 5 s.
+	minOnePeriodDeadline = 3 * time.Second
 )
 
 // LogEntry is one line of an injector's log: the interval in which a fault began or ended, a probe's result, or an observation of a node.
@@ -35,6 +38,9 @@ func (d *Deployment) BuildTimeline(network string, entries []LogEntry) (timeline
 		return nil, nil, fmt.Errorf("network is %q, expected one of %v", network, d.Networks)
 	}
 	timeline = &verify.Timeline{FormatVersion: 1, SettleMs: settleMs, WarmUpMs: warmUpMs}
+	if period, err := time.ParseDuration(network); err == nil && period >= minOnePeriodDeadline {
+		timeline.DeadlineMs = period.Milliseconds()
+	}
 	begins, ends := map[string]verify.Interval{}, map[string]verify.Interval{}
 	for _, entry := range entries {
 		switch {
@@ -69,7 +75,7 @@ func (d *Deployment) BuildTimeline(network string, entries []LogEntry) (timeline
 	return timeline, omitted, nil
 }
 
-// addLostLogs excuses a member that is wiped during a Byzantine fault until that fault ends. It votes again only after the
+// addLostLogs exempts a member that is wiped during a Byzantine fault until that fault ends. It votes again only after the
 // others have decided a round without it, which the Byzantine members can prevent.
 func (d *Deployment) addLostLogs(timeline *verify.Timeline) {
 	faults := slices.Clone(timeline.Faults)
@@ -124,9 +130,9 @@ func (d *Deployment) addFault(timeline *verify.Timeline, fault Fault, begin, end
 	if result.KeepsProcess {
 		result.SettleMs = min(settleMs, (fault.EndMs-fault.BeginMs)/3)
 	}
-	// No round need show that an outsider or a duplicate ran.
+	// No round need show that a non-member or a duplicate ran.
 	if certain := (verify.Interval{begin[1] + clockToleranceMs, end[0] - clockToleranceMs}); certain[0] < certain[1] &&
-		fault.Kind != Outsider && fault.Kind != DuplicateKey {
+		fault.Kind != NonMember && fault.Kind != DuplicateKey {
 		result.Certain = certain
 	}
 	for _, index := range fault.Hosts {

@@ -36,7 +36,7 @@ func TestTimelineSpansTheRecordedTimesOfAllHosts(t *testing.T) {
 	require.Equal(t, []string{"partition"}, omitted)
 }
 
-func TestOnlyAMemberWipedDuringAByzantineFaultIsExcusedUntilItsEnd(t *testing.T) {
+func TestOnlyAMemberWipedDuringAByzantineFaultIsExemptUntilItsEnd(t *testing.T) {
 	deployment := Deployment{Networks: []string{"3s"}, Hosts: []Host{{Name: "a"}, {Name: "b"}, {Name: "gateway", Role: Gateway}},
 		Faults: []Fault{
 			{Name: "byzantine", Kind: Byzantine, Hosts: []int{0}},

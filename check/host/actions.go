@@ -59,7 +59,7 @@ func (r *runner) getActions(fault deploy.Fault) (apply func(context.Context) err
 		deploy.Wipe:      {crashWith(os.RemoveAll), (*node).Start},
 		deploy.Damage:    {crashWith(r.corruptDisk), (*node).Start},
 		deploy.Byzantine: byzantineActions,
-		deploy.Outsider:  byzantineActions,
+		deploy.NonMember: byzantineActions,
 	}[fault.Kind]
 	if !isInjected {
 		return nil, nil

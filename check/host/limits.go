@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// A validator's limits in docs/api.md.
+// A validator's limits in docs/reference/api.md.
 const (
 	maxSubscriberCount   = 64
 	maxConnectionCount   = 256

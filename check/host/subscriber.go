@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// stallDuration exceeds the 10 s for which a subscriber may block a write (docs/api.md).
+	// stallDuration exceeds the 10 s for which a subscriber may block a write (docs/reference/api.md).
 	stallDuration = 13 * time.Second
 	// maxDeliveryDelay is below those 10 s, so that it exposes a subscriber that waits for a blocked one.
 	maxDeliveryDelay = 5 * time.Second

@@ -1,5 +1,7 @@
 package proof
 
+import blst "github.com/supranational/blst/bindings/go"
+
 // Member is one entry of a committee document.
 type Member struct {
 	Name              string `json:"name"`
@@ -21,6 +23,27 @@ type Committee struct {
 	TolerancesBps []int        `json:"tolerances_bps,omitzero"`
 	FormerPairs   []FormerPair `json:"former_pairs,omitzero"`
 	BLSKeySum     Bytes        `json:"bls_key_sum,omitzero"`
+
+	// Prepare sets hash and votingKeys.
+	hash       Hash
+	votingKeys []*blst.P2Affine
+}
+
+// Prepare computes the hash and decompresses the voting keys once, instead of for each certificate. c must not change afterwards.
+func (c *Committee) Prepare() {
+	votingKeys := make([]*blst.P2Affine, len(c.Members))
+	for index := range votingKeys {
+		votingKeys[index] = c.getVotingKey(index)
+	}
+	c.hash, c.votingKeys = c.ComputeHash(), votingKeys
+}
+
+// getVotingKey returns nil if the bls_public_key of the member at index is not a point.
+func (c *Committee) getVotingKey(index int) *blst.P2Affine {
+	if c.votingKeys != nil {
+		return c.votingKeys[index]
+	}
+	return new(blst.P2Affine).Uncompress(c.Members[index].BLSPublicKey)
 }
 
 // FormerPair is a delisted pair.
@@ -51,6 +74,9 @@ func (c *Committee) getToleranceBps(index int) int64 {
 
 // ComputeHash returns the committee hash, or zero for a document that has no encoding.
 func (c *Committee) ComputeHash() Hash {
+	if c.votingKeys != nil {
+		return c.hash
+	}
 	m := newMessage(c.ProtocolVersion, "committee").u16(c.ProtocolVersion).hash(c.PreviousHash).u64(c.ExpiryRound).u16(len(c.Members))
 	for _, member := range c.Members {
 		m = m.text(member.Name).i64(member.Weight).hash(member.PublicKey).raw(member.BLSPublicKey).raw(member.ProofOfPossession)
@@ -121,3 +147,6 @@ func (g *Genesis) BuildHeader() *Header {
 
 // SampleTimeMs returns the scheduled sample time of round.
 func (g *Genesis) SampleTimeMs(round int64) int64 { return g.GenesisTimeMs + round*g.PeriodMs }
+
+// DeadlineMs returns the time that a round has from its sample time: the period, and at least 5 s.
+func (g *Genesis) DeadlineMs() int64 { return max(g.PeriodMs, 5000) }

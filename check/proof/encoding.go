@@ -1,5 +1,5 @@
 // Package proof verifies certificates, Merkle proofs and transcripts. It is written from
-// docs/formats.md alone and shares no code with the implementation that it checks.
+// docs/reference/formats.md alone and shares no code with the implementation that it checks.
 package proof
 
 import (
@@ -117,7 +117,7 @@ func (p *Price) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// message accumulates the bytes that are hashed or signed. Its methods are the notation of docs/formats.md.
+// message accumulates the bytes that are hashed or signed. Its methods are the notation of docs/reference/formats.md.
 type message []byte
 
 func newMessage(formatVersion int, domain string) message {

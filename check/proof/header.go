@@ -104,9 +104,9 @@ func (v Vote) BuildMessage(scope Scope, height int64) []byte {
 
 func (v Vote) verifySignature(scope Scope, height int64, committee *Committee, signers Bytes) error {
 	var keys []*blst.P2Affine
-	for index, member := range committee.Members {
+	for index := range committee.Members {
 		if signers.HasBit(index) {
-			key := new(blst.P2Affine).Uncompress(member.BLSPublicKey)
+			key := committee.getVotingKey(index)
 			if key == nil {
 				return fmt.Errorf("bls_public_key of member %d is not a point", index)
 			}

@@ -78,7 +78,7 @@ func (t *Transcript) Recompute(formatVersion int, genesis *Genesis, committee *C
 		}
 	}
 	header.ResultsRoot = ComputeRoot(formatVersion, committee, results)
-	t.scheduleCommittee(genesis.EpochRounds, committee, parent, header)
+	t.scheduleCommittee(genesis, committee, parent, header)
 	return header, results
 }
 
@@ -106,7 +106,7 @@ func (t *Transcript) computeResult(committee *Committee, header *Header, pairInd
 	return ComputeResult(header.FormatVersion, quotes, totalWeight, committee.getToleranceBps(pairIndex))
 }
 
-func (t *Transcript) scheduleCommittee(epochRounds int64, committee *Committee, parent, header *Header) {
+func (t *Transcript) scheduleCommittee(genesis *Genesis, committee *Committee, parent, header *Header) {
 	approvalWeights := map[Hash]int64{}
 	for _, reveal := range t.Reveals {
 		for _, approval := range reveal.Approvals {
@@ -125,7 +125,18 @@ func (t *Transcript) scheduleCommittee(epochRounds int64, committee *Committee, 
 	for hash, weight := range approvalWeights {
 		if committee.IsQuorum(weight) && (header.ActivationRound == 0 || bytes.Compare(hash[:], header.PendingCommitteeHash[:]) < 0) {
 			header.PendingCommitteeHash = hash
-			header.ActivationRound = (header.Round+1+epochRounds)/epochRounds*epochRounds + 1
+			header.ActivationRound = genesis.getActivationRound(header)
 		}
 	}
+}
+
+// getActivationRound returns the first round of a committee that header schedules.
+func (g *Genesis) getActivationRound(header *Header) int64 {
+	const maxWindowSize = 10
+	delay := int64(2)
+	if header.FormatVersion != Format1 {
+		windowSize := min((g.DeadlineMs()+g.PeriodMs-1)/g.PeriodMs, maxWindowSize)
+		delay = min(windowSize+1, max(delay, g.EpochRounds/2, 2000/g.PeriodMs))
+	}
+	return (header.Round+delay-1+g.EpochRounds)/g.EpochRounds*g.EpochRounds + 1
 }

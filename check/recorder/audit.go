@@ -39,8 +39,7 @@ func (r *recorder) auditEarlyRounds(ctx context.Context) {
 
 // auditRound records the round's transcript from a gateway and from one more node, its committee, and the true prices.
 func (r *recorder) auditRound(ctx context.Context, round int64) {
-	path := fmt.Sprintf("/v1/rounds/%d", round)
-	answer := r.getFromGateways(ctx, record.Event{Kind: record.Numbered, Path: path, Round: round})
+	answer := r.getFromGateways(ctx, newRoundRequest(round))
 	var header proof.Header
 	if answer.StatusCode != http.StatusOK || json.Unmarshal([]byte(answer.Body), &header) != nil {
 		return
@@ -52,18 +51,17 @@ func (r *recorder) auditRound(ctx context.Context, round int64) {
 	}
 	for _, timeMs := range []int64{sampledMs - quoteAgeMs, sampledMs} {
 		truth := record.Event{Kind: record.Truth, Path: fmt.Sprintf("/truth?time_ms=%d", timeMs), Round: round}
-		r.get(ctx, bulkTimeout, record.Node{Name: "market", URL: r.MarketURL}, truth)
+		r.Get(ctx, bulkTimeout, record.Node{Name: "market", URL: r.MarketURL}, truth)
 	}
 	r.getFromGateways(ctx, record.Event{Kind: record.Committee, Path: "/v1/committees/" + header.NextCommitteeHash.String()})
-	reveals := record.Event{Kind: record.Reveals, Path: path + "/reveals", Round: round}
-	r.getFromGateways(ctx, reveals)
-	r.get(ctx, readTimeout, r.ownNodes[int(round)/r.Count%len(r.ownNodes)], reveals)
+	r.getFromGateways(ctx, newTranscriptRequest(round))
+	r.GetTranscript(ctx, readTimeout, r.ownNodes[int(round)/r.Count%len(r.ownNodes)], round)
 }
 
 // getFromGateways tries the gateways in turn until one answers 200 or 410, or ctx is canceled.
 func (r *recorder) getFromGateways(ctx context.Context, event record.Event) *record.Event {
 	for attempt := 0; ; attempt++ {
-		answer := r.get(ctx, 2*readTimeout, r.gateways[(attempt+int(event.Round))%len(r.gateways)], event)
+		answer := r.Get(ctx, 2*readTimeout, r.gateways[(attempt+int(event.Round))%len(r.gateways)], event)
 		if answer.StatusCode == http.StatusOK || answer.StatusCode == http.StatusGone ||
 			!sleep(ctx, time.Duration(min(attempt+1, 8))*retryDelay) {
 			return answer
@@ -73,8 +71,8 @@ func (r *recorder) getFromGateways(ctx context.Context, event record.Event) *rec
 
 // readFinalState records the node's status, evidence and every round that it holds. proof=true includes uncertified bases.
 func (r *recorder) readFinalState(ctx context.Context, node record.Node) {
-	r.get(ctx, readTimeout, node, record.Event{Kind: record.Status, Path: "/v1/status"})
-	r.get(ctx, bulkTimeout, node, record.Event{Kind: record.Evidence, Path: "/v1/evidence"})
+	r.GetStatus(ctx, readTimeout, node)
+	r.GetEvidence(ctx, bulkTimeout, node)
 	for lastRound, failureCount := int64(0), 0; failureCount < historyAttempts; {
 		event := record.Event{Kind: record.History, Round: lastRound,
 			Path: fmt.Sprintf("/v1/rounds?from=%d&limit=%d&proof=true", lastRound+1, historyPageRounds)}
@@ -82,14 +80,14 @@ func (r *recorder) readFinalState(ctx context.Context, node record.Node) {
 		var page struct{ Rounds []json.RawMessage }
 		if event.StatusCode != http.StatusOK || json.Unmarshal(body, &page) != nil {
 			event.SetBody(body)
-			r.writer.Append(&event)
+			r.Writer.Append(&event)
 			failureCount++
 			sleep(ctx, retryDelay)
 			continue
 		}
 		for _, round := range page.Rounds {
 			event.SetBody(round)
-			r.writer.Append(&event)
+			r.Writer.Append(&event)
 			var header struct{ Round int64 }
 			if json.Unmarshal(round, &header) != nil || header.Round <= event.Round {
 				return

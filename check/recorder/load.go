@@ -42,7 +42,7 @@ func (r *recorder) generateReads(ctx context.Context) {
 			event.Round = 1 + random.Int64N(currentRound)
 			event.Path += fmt.Sprintf("?round=%d", event.Round)
 		}
-		r.tasks.Go(func() { r.get(ctx, readTimeout, node, event) })
+		r.tasks.Go(func() { r.Get(ctx, readTimeout, node, event) })
 	}
 }
 
@@ -50,16 +50,16 @@ func (r *recorder) generateReads(ctx context.Context) {
 func (r *recorder) probeNode(ctx context.Context, node record.Node) {
 	pair := r.Genesis.Committee.Pairs[0]
 	for count := 0; sleep(ctx, 400*time.Millisecond+rand.N(200*time.Millisecond)); count++ {
-		event := record.Event{Kind: record.Latest, Path: "/v1/prices/" + pair, Pair: pair}
 		switch {
 		case count%120 == 119:
-			event = record.Event{Kind: record.Evidence, Path: "/v1/evidence"}
+			r.GetEvidence(ctx, readTimeout, node)
 		case count%20 == 0:
-			event = record.Event{Kind: record.Status, Path: "/v1/status"}
+			r.GetStatus(ctx, readTimeout, node)
 		case count%20 == 10:
-			event = record.Event{Kind: record.Latest, Path: "/v1/rounds/latest"}
+			r.Get(ctx, readTimeout, node, record.Event{Kind: record.Latest, Path: "/v1/rounds/latest"})
+		default:
+			r.GetLatestPrice(ctx, readTimeout, node, pair)
 		}
-		r.get(ctx, readTimeout, node, event)
 	}
 }
 
@@ -73,7 +73,7 @@ func (r *recorder) subscribe(ctx context.Context, nodes []record.Node, nodeIndex
 			failure := event
 			failure.ReceivedMs = time.Now().UnixMilli()
 			failure.Error = err.Error()
-			r.writer.Append(&failure)
+			r.Writer.Append(&failure)
 		}
 	}
 }
@@ -88,7 +88,7 @@ func (r *recorder) readStream(ctx context.Context, node record.Node, position *r
 	if position.Round > 0 {
 		header.Set("Last-Event-ID", strconv.FormatInt(position.Round, 10))
 	}
-	response, err := r.send(ctx, node, position, header)
+	response, err := r.Send(ctx, node, position, header)
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (r *recorder) readStream(ctx context.Context, node record.Node, position *r
 			event := *position
 			event.ReceivedMs = time.Now().UnixMilli()
 			event.SetBody(data)
-			r.writer.Append(&event)
+			r.Writer.Append(&event)
 			position.Round = eventID
 			if node.IsGateway {
 				r.firstReceivedMs.LoadOrStore(eventID, event.ReceivedMs)
@@ -132,22 +132,22 @@ func (r *recorder) runConsumer(ctx context.Context, kind record.Kind, command st
 	scanner := bufio.NewScanner(reader)
 	scanner.Buffer(nil, maxLineBytes)
 	for scanner.Scan() && ctx.Err() == nil {
-		r.writer.Append(&record.Event{Kind: kind, ReceivedMs: time.Now().UnixMilli(), Body: scanner.Text()})
+		r.Writer.Append(&record.Event{Kind: kind, ReceivedMs: time.Now().UnixMilli(), Body: scanner.Text()})
 	}
 	if ctx.Err() == nil {
-		r.writer.Append(&record.Event{Kind: kind, ReceivedMs: time.Now().UnixMilli(),
+		r.Writer.Append(&record.Event{Kind: kind, ReceivedMs: time.Now().UnixMilli(),
 			Error: fmt.Sprintf("exited early: %v", scanner.Err())})
 	}
 }
 
-// serveLies runs the lying endpoint until ctx is canceled, and records that it was asked.
-func (r *recorder) serveLies(ctx context.Context) {
+// serveFaultProxy runs the fault proxy until ctx is canceled, and records that it was asked.
+func (r *recorder) serveFaultProxy(ctx context.Context) {
 	server := http.Server{ReadHeaderTimeout: readTimeout, Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if ctx.Err() == nil {
-			r.writer.Append(&record.Event{Kind: record.Lie, Path: request.URL.Path, ReceivedMs: time.Now().UnixMilli()})
+			r.Writer.Append(&record.Event{Kind: record.ProxyRequest, Path: request.URL.Path, ReceivedMs: time.Now().UnixMilli()})
 		}
-		r.Liar.ServeHTTP(w, request)
+		r.FaultProxy.ServeHTTP(w, request)
 	})}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	_ = server.Serve(r.LiarListener) // Without a request, the row isolation is not shown.
+	_ = server.Serve(r.FaultProxyListener) // Without a request, the row isolation is not shown.
 }

@@ -1,5 +1,5 @@
 // Package recorder puts a network under client load and records every request and response.
-// It judges nothing: package verify does that afterwards.
+// It verifies nothing: package verify does that afterwards.
 package recorder
 
 import (
@@ -29,15 +29,14 @@ type Options struct {
 	SubscriberCount int
 	// Consumers holds the shell command of each consumer whose output is recorded.
 	Consumers map[record.Kind]string
-	// Liar, if not nil, answers the requests that consumers send to LiarListener.
-	Liar         http.Handler
-	LiarListener net.Listener
+	// FaultProxy, if not nil, answers the requests that consumers send to FaultProxyListener.
+	FaultProxy         http.Handler
+	FaultProxyListener net.Listener
 }
 
 type recorder struct {
 	Options
-	writer             *record.Writer
-	client             *http.Client
+	Client
 	ownNodes, gateways []record.Node
 	nextAuditRound     int64
 	tasks              sync.WaitGroup
@@ -51,9 +50,9 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	r := &recorder{Options: options, writer: writer, client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}}
+	r := &recorder{Options: options, Client: Client{&http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}, writer}}
 	r.nextAuditRound = int64(r.Index + 1)
-	defer r.client.CloseIdleConnections()
+	defer r.HTTPClient.CloseIdleConnections()
 	for _, node := range options.Nodes {
 		if node.Recorder == options.Index {
 			r.ownNodes = append(r.ownNodes, node)
@@ -87,56 +86,13 @@ func (r *recorder) startLoad(ctx context.Context) {
 	for index := range r.SubscriberCount {
 		r.tasks.Go(func() { r.subscribe(ctx, r.gateways, index) })
 	}
-	if r.Liar != nil {
-		r.tasks.Go(func() { r.serveLies(ctx) })
+	if r.FaultProxy != nil {
+		r.tasks.Go(func() { r.serveFaultProxy(ctx) })
 	}
 	for kind, command := range r.Consumers {
 		r.tasks.Go(func() { r.runConsumer(ctx, kind, command) })
 	}
 	r.tasks.Go(func() { r.generateReads(ctx) })
-}
-
-// fetch requests event.Path from node and fills in the event, except for its body.
-func (r *recorder) fetch(ctx context.Context, timeout time.Duration, node record.Node, event *record.Event) []byte {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var body []byte
-	response, err := r.send(ctx, node, event, nil)
-	if err == nil {
-		defer response.Body.Close()
-		body, err = io.ReadAll(response.Body)
-	}
-	event.ReceivedMs = time.Now().UnixMilli()
-	if err != nil {
-		event.StatusCode = 0
-		event.Error = err.Error()
-		return nil
-	}
-	return body
-}
-
-func (r *recorder) send(ctx context.Context, node record.Node, event *record.Event, header http.Header) (*http.Response, error) {
-	event.Node = node.Name
-	event.SentMs = time.Now().UnixMilli()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+event.Path, nil)
-	if err != nil {
-		return nil, err
-	}
-	request.Header = header
-	response, err := r.client.Do(request)
-	if err == nil {
-		event.StatusCode = response.StatusCode
-	}
-	return response, err
-}
-
-// get performs and records one request.
-func (r *recorder) get(ctx context.Context, timeout time.Duration, node record.Node, event record.Event) *record.Event {
-	event.SetBody(r.fetch(ctx, timeout, node, &event))
-	if ctx.Err() == nil {
-		r.writer.Append(&event)
-	}
-	return &event
 }
 
 // sleep returns false if ctx is canceled first.

@@ -35,7 +35,7 @@ type roundBody struct {
 // isUncertified reports whether the body has the form of a restart's base without its own certificate: an empty list of prices.
 func (b *roundBody) isUncertified() bool { return b.Prices != nil && len(b.Prices) == 0 }
 
-// answer is an event whose body is certified.
+// answer is an event whose body is certified. The body of a receipt has only the fields of a record.ReceiptBody.
 type answer struct {
 	*record.Event
 	body *roundBody
@@ -51,7 +51,9 @@ func getInterval(event *record.Event) Interval {
 }
 
 func (v *verifier) isFromByzantine(event *record.Event) bool {
-	return v.isAffected(event.Node, Interval{event.SentMs, event.ReceivedMs}, Byzantine)
+	// The two times are rounded down.
+	request := Interval{event.SentMs - v.timeline.ClockToleranceMs, event.ReceivedMs + 1 + v.timeline.ClockToleranceMs}
+	return event.Node != "" && v.isAffected(event.Node, request, Byzantine)
 }
 
 func isSuccess(event *record.Event) bool {
@@ -75,58 +77,80 @@ func runParallel(count int, task func(index int)) {
 }
 
 // checkCertificates verifies every answer that carries a round, and keeps the certified ones in v.answers.
+// A receipt has the verdict of its client instead of a certificate.
 func (v *verifier) checkCertificates(promise *Promise) {
 	var candidates []answer
-	for recorderIndex, record := range v.records {
-		for _, event := range record.Events {
-			if isSuccess(event) && slices.Contains(roundKinds, event.Kind) {
+	for recorderIndex, current := range v.records {
+		for _, event := range current.Events {
+			if event.Kind == record.Receipt || isSuccess(event) && slices.Contains(roundKinds, event.Kind) {
 				candidates = append(candidates, answer{Event: event, recorderIndex: recorderIndex})
 			}
 		}
 	}
-	var bodies, certificates sync.Map
+	var bodies, receipts, certificates sync.Map
 	errs := make([]error, len(candidates))
 	runParallel(len(candidates), func(index int) {
 		candidate := &candidates[index]
+		if candidate.Kind == record.Receipt {
+			candidate.body, errs[index] = decodeReceipt(&receipts, candidate.Event)
+			return
+		}
 		body, err := memoize(&bodies, candidate.Body, func() (*roundBody, error) { return v.decodeRound(candidate.Body) })
-		if err == nil {
-			_, err = memoize(&certificates, fmt.Sprint(body.Hash, body.isUncertified(), candidate.Certificate), func() (any, error) {
-				return nil, v.verifyCertificate(body, candidate.Certificate)
+		if candidate.body = body; err == nil {
+			_, err = memoize(&certificates, fmt.Sprint(body.Hash, candidate.isBase(), candidate.Certificate), func() (any, error) {
+				return nil, v.verifyCertificate(candidate)
 			})
 		}
-		candidate.body = body
 		errs[index] = err
 	})
 	for index, candidate := range candidates {
 		if errs[index] != nil && v.isFromByzantine(candidate.Event) {
 			v.forgeries = append(v.forgeries, candidate.Event)
-		} else if promise.expect(errs[index] == nil, "%s: %v", describe{candidate.Event}, errs[index]) {
+		} else if promise.expectInRound(candidate.Round, errs[index] == nil, "%s: %v", describe{candidate.Event}, errs[index]) {
 			v.addAnswer(candidate)
 		}
 	}
 	v.addFigure("forged answers from Byzantine nodes, all rejected", len(v.forgeries))
 }
 
-func (v *verifier) verifyCertificate(body *roundBody, text string) error {
+func decodeReceipt(cache *sync.Map, event *record.Event) (*roundBody, error) {
+	if event.Error != "" {
+		return nil, fmt.Errorf("the round does not verify: %s", event.Error)
+	}
+	return memoize(cache, event.Body, func() (*roundBody, error) {
+		var receipt record.ReceiptBody
+		err := json.Unmarshal([]byte(event.Body), &receipt)
+		return &roundBody{Header: proof.Header{Round: receipt.Round, PreviousRound: receipt.PreviousRound}, Hash: receipt.Hash}, err
+	})
+}
+
+// isBase reports whether the answer must have the certificate of a restart, instead of the round's own.
+func (a *answer) isBase() bool { return a.Kind == record.Base || a.body.isUncertified() }
+
+func (v *verifier) verifyCertificate(candidate *answer) error {
+	body := candidate.body
 	var certificate proof.Certificate
-	if err := json.Unmarshal([]byte(text), &certificate); err != nil {
+	if err := json.Unmarshal([]byte(candidate.Certificate), &certificate); err != nil {
 		return fmt.Errorf("certificate: %w", err)
 	}
-	if body.isUncertified() {
+	if candidate.isBase() {
 		return certificate.VerifyRestart(v.genesisHeader.NetworkID, v.committees[body.CommitteeHash], &body.Header)
 	}
 	return certificate.VerifyFinal(v.genesisHeader.NetworkID, v.committees[body.CommitteeHash], &body.Header)
 }
 
 func (v *verifier) addAnswer(verified answer) {
-	if verified.body.isUncertified() {
-		v.bases[verified.body.Hash] = &verified.body.Header
-	} else {
+	switch {
+	case verified.Kind == record.Receipt:
+		v.receipts = append(v.receipts, verified)
+	case !verified.isBase():
 		v.answers = append(v.answers, verified)
+	case verified.Kind == record.Base || v.bases[verified.body.Hash] == nil:
+		v.bases[verified.body.Hash] = verified.body
 	}
 }
 
-var roundKinds = []record.Kind{record.Latest, record.Numbered, record.Stream, record.History}
+var roundKinds = []record.Kind{record.Latest, record.Numbered, record.Stream, record.History, record.Base}
 
 // decodeRound checks a body's hash, and its results against results_root.
 func (v *verifier) decodeRound(text string) (*roundBody, error) {
@@ -182,5 +206,8 @@ func getStatus(result proof.Result) string {
 type describe struct{ *record.Event }
 
 func (d describe) String() string {
+	if d.Client > 0 {
+		return fmt.Sprintf("%s of client %d at %d", d.Kind, d.Client, d.ReceivedMs)
+	}
 	return fmt.Sprintf("%s %s%s at %d", d.Kind, d.Node, d.Path, d.ReceivedMs)
 }

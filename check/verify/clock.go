@@ -10,7 +10,8 @@ const maxPublicationMs = 1500
 func (v *verifier) findQuorumStep() *Fault {
 	index := slices.IndexFunc(v.timeline.Faults, func(fault Fault) bool {
 		committee := v.getCommittee(v.getRoundAt(fault.Certain[0]))
-		return fault.ClockOffsetMs > 0 && fault.Certain != Interval{} && committee.IsQuorum(fault.sumWeight(committee))
+		return fault.Effect == Clock && fault.ClockOffsetMs > 0 && fault.Certain != Interval{} &&
+			committee.IsQuorum(fault.sumWeight(committee))
 	})
 	if index < 0 {
 		return nil

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/pico-markets/oracle/check/proof"
 	"github.com/pico-markets/oracle/check/record"
 )
 
@@ -69,83 +68,4 @@ func (v *verifier) verifyLiquidatorLine(event *record.Event, lastRound int64) (i
 		return number, fmt.Errorf("%q uses a stale or unpriced round", event.Body)
 	}
 	return number, nil
-}
-
-// sdkRead is an output line of `oracle-lab load`. Round is 0 after an error.
-type sdkRead struct {
-	LatencyMs int64       `json:"latency_ms"`
-	Pair      string      `json:"pair"`
-	Round     int64       `json:"round"`
-	Price     proof.Price `json:"price"`
-	Error     string      `json:"error"`
-}
-
-// checkSDKReads requires the certified price, no regression, and no error while a gateway must answer.
-func (v *verifier) checkSDKReads(promise *Promise) {
-	var latencies []float64
-	for _, current := range v.records {
-		// servedMs holds the time at which the client first returned each round.
-		servedMs := map[int64]int64{}
-		for _, event := range current.Events {
-			var read sdkRead
-			if event.Kind != record.SDKRead ||
-				!promise.expect(json.Unmarshal([]byte(event.Body), &read) == nil, "%s: %s%s", describe{event}, event.Error, event.Body) {
-				continue
-			}
-			interval := Interval{event.ReceivedMs - read.LatencyMs, event.ReceivedMs}
-			if read.Error != "" {
-				isDue := slices.ContainsFunc(v.nodes, func(node record.Node) bool { return node.IsGateway && v.isReadDue(node, interval) })
-				promise.expect(!isDue, "%s: %s", describe{event}, read.Error)
-				continue
-			}
-			round := v.rounds[read.Round]
-			isRead := func(result pairResult) bool { return result.Pair == read.Pair && result.Price == read.Price }
-			promise.expect(round != nil && slices.ContainsFunc(round.Prices, isRead),
-				"%s: %s is not a certified result", describe{event}, event.Body)
-			if next := v.findNextRound(read.Round + 1); next != nil && servedMs[next.Round] != 0 {
-				promise.expect(servedMs[next.Round]+clockMarginMs > interval[0],
-					"%s: round %d after round %d", describe{event}, read.Round, next.Round)
-			}
-			// A round that the client never returned counts from the first later one.
-			for number := read.Round; number > 0 && servedMs[number] == 0; number-- {
-				servedMs[number] = event.ReceivedMs
-			}
-			latencies = append(latencies, float64(read.LatencyMs))
-		}
-	}
-	v.addFigure("ms per read through the SDK", formatDistribution(latencies))
-}
-
-// maxIsolatedReadMs allows for the SDK's hedge delay of 500 ms and a round trip, and is far below its timeout of 5 s.
-const maxIsolatedReadMs = 2000
-
-// checkIsolation requires that a lying endpoint neither stalls a read nor holds it at a stale round, while every gateway must answer.
-// checkSDKReads covers wrong prices and errors.
-func (v *verifier) checkIsolation(promise *Promise) {
-	for _, current := range v.records {
-		if !slices.ContainsFunc(current.Events, func(event *record.Event) bool { return event.Kind == record.Lie }) {
-			continue
-		}
-		for _, event := range current.Events {
-			var read sdkRead
-			if event.Kind == record.SDKRead && json.Unmarshal([]byte(event.Body), &read) == nil {
-				v.checkIsolatedRead(promise, event, &read)
-			}
-		}
-	}
-	v.addFigure("requests to the lying endpoint", len(v.events[record.Lie]))
-}
-
-func (v *verifier) checkIsolatedRead(promise *Promise, event *record.Event, read *sdkRead) {
-	interval := Interval{event.ReceivedMs - read.LatencyMs, event.ReceivedMs}
-	if slices.ContainsFunc(v.nodes, func(node record.Node) bool { return node.IsGateway && !v.isReadDue(node, interval) }) {
-		return
-	}
-	promise.expect(read.LatencyMs <= maxIsolatedReadMs, "%s: the read took %d ms", describe{event}, read.LatencyMs)
-
-	round, next := v.rounds[read.Round], v.findNextRound(read.Round+1)
-	if round != nil && next != nil && next.firstReceivedMs+v.genesis.PeriodMs < interval[0] {
-		promise.expect(interval[0]-round.TimestampMs <= v.getStalenessLimitMs()+clockMarginMs,
-			"%s: the stale round %d, although round %d was published", describe{event}, read.Round, next.Round)
-	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // entryToleranceMs is how much later than a voter's own entry a timely one may be sent. With the budget's one-way delay
-// of 165 ms it still arrives 55 ms before the end of the voter's grace interval of 270 ms (docs/tuning.md).
+// of 165 ms it still arrives 55 ms before the end of the voter's grace interval of 270 ms (docs/reference/tuning.md).
 const entryToleranceMs = 50
 
 // checkCounting requires that a due round seals each healthy member's timely commit, and then counts its timely reveal.

@@ -125,7 +125,8 @@ func buildFixture(defects defects) *fixture {
 	committee := buildCommittee(proof.Hash{}, "a", "b", "c", "d")
 	nextCommittee := buildCommittee(committee.ComputeHash(), "a", "b", "c", "e")
 	f := &fixture{bodies: map[int64]*roundBody{},
-		timeline: Timeline{FormatVersion: 1, WarmUpMs: periodMs + 1, Departing: []string{"d"}, Joining: []string{"e"}}}
+		timeline: Timeline{FormatVersion: 1, DeadlineMs: periodMs, WarmUpMs: periodMs + 1,
+			Departing: []string{"d"}, Joining: []string{"e"}}}
 	f.Genesis = proof.Genesis{NetworkName: "test", GenesisTimeMs: genesisMs, PeriodMs: periodMs, EpochRounds: 2, Committee: *committee}
 	f.Genesis.MaxClockSkewMs = defects.maxClockSkewMs
 	f.Nodes = []record.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}, {Name: "gateway", IsGateway: true}}
@@ -149,7 +150,7 @@ func buildFixture(defects defects) *fixture {
 	f.timeline.Samples = []Sample{{"a", 1, getTime(1, 2)}, {"b", 1, getTime(1, 30)}}
 	f.timeline.Reveals = []Sample{{"a", 1, getTime(1, 40)}, {"b", 1, getTime(1, 90)}}
 	f.timeline.Memory = []Memory{{"a", maxValidatorBytes}, {"gateway", maxGatewayBytes}}
-	f.add(record.Event{Kind: record.Lie})
+	f.add(record.Event{Kind: record.ProxyRequest})
 	f.add(record.Event{Kind: record.Committee, Body: encode(nextCommittee)})
 	parent := f.Genesis.BuildHeader()
 	tip := proof.Tip{Header: parent}
@@ -214,7 +215,7 @@ func (f *fixture) addRound(committee *proof.Committee, header *proof.Header, res
 	for _, node := range f.Nodes {
 		add(record.Stream, node.Name, header.PreviousRound, 100, encode(body))
 	}
-	add(record.SDKRead, "", 0, 300, encode(sdkRead{Pair: "BTC-USD", Round: round, Price: result.Price}))
+	add(record.SDKRead, "", 0, 300, encode(record.ReadBody{Pair: "BTC-USD", Round: round, Price: result.Price}))
 	add(record.Latest, "a", 0, 200, encode(body))
 	add(record.Numbered, "b", round, 200, encode(body))
 	add(record.Reveals, "a", round, 200, encode(transcript))

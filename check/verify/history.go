@@ -12,7 +12,7 @@ import (
 // A restart from a handover leaves the next committee's incarnation unchanged.
 func (v *verifier) findRestartBase(header *proof.Header) *proof.Header {
 	if base := v.bases[header.PreviousHash]; base != nil && base.NextCommitteeHash != base.CommitteeHash {
-		return base
+		return &base.Header
 	}
 	if !header.FollowsRestart() {
 		return nil
@@ -20,7 +20,10 @@ func (v *verifier) findRestartBase(header *proof.Header) *proof.Header {
 	if round := v.rounds[header.PreviousRound]; round != nil && round.Hash == header.PreviousHash {
 		return &round.Header
 	}
-	return v.bases[header.PreviousHash]
+	if base := v.bases[header.PreviousHash]; base != nil {
+		return &base.Header
+	}
+	return nil
 }
 
 // listHeadersAfter returns last, preceded by the consecutive bases of restarts above round. A node may lack their certificates.
@@ -63,31 +66,46 @@ func (v *verifier) isGapJustified(event *record.Event) bool {
 		next.Round <= body.Error.NextRound && body.Error.NextRound <= published.Round
 }
 
-// extendTip adds header, which is that of round or of an uncertified base before it. No node serves the results of such a base,
-// so it counts as priced where round says so.
-func (v *verifier) extendTip(tip proof.Tip, header *proof.Header, round *publishedRound) proof.Tip {
-	isPriced := map[string]bool{}
-	for _, result := range round.Prices {
-		isPriced[result.Pair] = result.Price != 0 || header.Round < round.Round && result.LastPricedRound == header.Round
+// extendTip adds header, which is that of round or of an uncertified base before it, to v.links. A base that no node
+// served with its results counts as priced where round says so.
+func (v *verifier) extendTip(tip proof.Tip, header *proof.Header, round *roundBody) proof.Tip {
+	source := round
+	if base := v.bases[header.ComputeHash()]; header.Round < round.Round && base != nil && len(base.Prices) > 0 {
+		source = base
 	}
+	current, isPriced := link{Header: header, parent: tip}, map[string]bool{}
+	for _, result := range source.Prices {
+		if source.Round == header.Round {
+			current.results, isPriced[result.Pair] = source.Prices, result.Price != 0
+		} else {
+			isPriced[result.Pair] = result.Price != 0 || result.LastPricedRound == header.Round
+		}
+	}
+	v.links = append(v.links, current)
 	pairs := v.committees[header.CommitteeHash].Pairs
 	return tip.Extend(header, pairs, func(pairIndex int) bool { return isPriced[pairs[pairIndex]] })
 }
 
-// checkHistory checks what each round of format 2 says about the earlier ones. Unlike checkMedians, it needs no transcript.
-func (v *verifier) checkHistory(promise *Promise) {
-	for _, round := range v.chain {
-		if round.FormatVersion == proof.Format1 {
+// checkHistoryRoots checks what each header of format 2 says about the earlier ones. Unlike checkMedians, it needs no transcript.
+func (v *verifier) checkHistoryRoots(promise *Promise) {
+	for _, link := range v.links {
+		if link.FormatVersion == proof.Format1 {
 			continue
 		}
-		root := proof.ComputeHistoryRoot(round.parent.ComputeFrontier(&round.Header))
-		promise.expect(round.HistoryRoot == root && round.PreviousTimestampMs == round.parent.TimestampMs,
+		root := proof.ComputeHistoryRoot(link.parent.ComputeFrontier(link.Header))
+		promise.expectInRound(link.Round, link.HistoryRoot == root && link.PreviousTimestampMs == link.parent.TimestampMs,
 			"round %d has history_root %s and previous_timestamp_ms %d, expected %s and %d",
-			round.Round, round.HistoryRoot, round.PreviousTimestampMs, root, round.parent.TimestampMs)
-		for _, result := range round.Prices {
-			if expected := round.parent.LastPricedRounds[result.Pair]; result.Price == 0 {
-				promise.expect(result.LastPricedRound == expected, "round %d %s: last_priced_round is %d, expected %d",
-					round.Round, result.Pair, result.LastPricedRound, expected)
+			link.Round, link.HistoryRoot, link.PreviousTimestampMs, root, link.parent.TimestampMs)
+	}
+}
+
+// checkLastPricedRounds requires that each unpriced result of format 2 names the newest earlier round with a firm price.
+func (v *verifier) checkLastPricedRounds(promise *Promise) {
+	for _, link := range v.links {
+		for _, result := range link.results {
+			if expected := link.parent.LastPricedRounds[result.Pair]; result.Price == 0 && link.FormatVersion != proof.Format1 {
+				promise.expectInRound(link.Round, result.LastPricedRound == expected, "round %d %s: last_priced_round is %d, expected %d",
+					link.Round, result.Pair, result.LastPricedRound, expected)
 			}
 		}
 	}

@@ -16,7 +16,7 @@ func TestUncertifiedHandoverLeavesOnlyItselfAndEarlierRoundsUnknown(t *testing.T
 	next := &publishedRound{roundBody: &roundBody{
 		Header: proof.Header{FormatVersion: proof.Format2, Round: 5, PreviousRound: 3, PreviousHash: base.ComputeHash()},
 	}}
-	v := &verifier{chain: []*publishedRound{next}, bases: map[proof.Hash]*proof.Header{base.ComputeHash(): base}}
+	v := &verifier{chain: []*publishedRound{next}, bases: map[proof.Hash]*roundBody{base.ComputeHash(): {Header: *base}}}
 	require.Equal(t, []*proof.Header{base, &next.Header}, v.listHeadersAfter(1, &next.Header))
 
 	isJustified := func(round int64, code string) bool {

@@ -31,28 +31,40 @@ func (v *verifier) listPriceableRounds() []*publishedRound {
 	})
 }
 
-// checkInclusion requires an estimate for every pair, unless the abstentions of healthy members leave no healthy quorum for it.
-func (v *verifier) checkInclusion(promise *Promise) {
+// checkPairsEstimated requires an estimate for every pair that a quorum of healthy members reported.
+func (v *verifier) checkPairsEstimated(promise *Promise) {
 	for _, round := range v.listPriceableRounds() {
-		reveals, sampleMs := map[int]proof.Reveal{}, v.getLifetime(round)[0]
-		if round.transcript != nil {
-			for _, reveal := range round.transcript.Reveals {
-				reveals[reveal.MemberIndex] = reveal
-			}
-		}
+		s := v.getSchedule(round.Round)
+		hasReported := findReporters(round, s)
 		for pairIndex, result := range round.Prices {
 			hasEstimate := max(result.Price, result.Estimate) != 0
 			isExplained := hasEstimate || !round.committee.IsQuorum(round.committee.SumWeight(func(index int) bool {
-				reveal, isCounted := reveals[index]
-				hasAbstained := isCounted && reveal.Prices[pairIndex] == 0
-				return !hasAbstained && v.isHealthy(round.committee.Members[index].Name, Interval{sampleMs, round.firstReceivedMs})
+				return s.includes(round.committee.Members[index].Name) && hasReported(index, pairIndex)
 			}))
-			if !promise.expect(isExplained, "round %d has no price for %s; counted %x, sealed %x", round.Round,
+			if !promise.expectInRound(round.Round, isExplained, "round %d has no estimate for %s; counted %x, sealed %x", round.Round,
 				result.Pair, round.Counted, round.Sealed) {
 				break
 			}
 		}
 	}
+}
+
+// findReporters returns a function that reports whether a member had an estimate for a pair in round.
+// Without traces, only a counted reveal shows an abstention.
+func findReporters(round *publishedRound, s *schedule) func(index, pairIndex int) bool {
+	if len(s.reports) > 0 {
+		return func(index, pairIndex int) bool {
+			report := s.reports[round.committee.Members[index].Name]
+			return report != nil && !report.Abstentions.HasBit(pairIndex)
+		}
+	}
+	prices := map[int][]proof.Price{}
+	if round.transcript != nil {
+		for _, reveal := range round.transcript.Reveals {
+			prices[reveal.MemberIndex] = reveal.Prices
+		}
+	}
+	return func(index, pairIndex int) bool { return prices[index] == nil || prices[index][pairIndex] != 0 }
 }
 
 // checkCoverage bounds the pairs without a price, whatever the cause, while a healthy quorum has been running for Timeline.WarmUpMs.

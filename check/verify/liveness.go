@@ -1,8 +1,8 @@
 package verify
 
 import (
+	"cmp"
 	"encoding/json"
-	"net/http"
 	"slices"
 
 	"github.com/pico-markets/oracle/check/record"
@@ -11,112 +11,125 @@ import (
 // clockMarginMs covers the offset between correct clocks, and the lead of a tick before its sample time.
 const clockMarginMs = 500
 
-// isDue reports whether an honest quorum was connected from the round's sample time until it was
-// published or its deadline passed.
-func (v *verifier) isDue(number int64) bool {
-	if _, isKnown := v.dueRounds[number]; !isKnown {
-		v.dueRounds[number] = v.computeIsDue(number)
-	}
-	return v.dueRounds[number]
+// recoveryRoundCount is the number of due rounds within which a member that is healthy again must count.
+const recoveryRoundCount = 3
+
+func (v *verifier) getLastRequiredRound() int64 {
+	return min(v.countScheduledRounds(v.endMs), cmp.Or(v.timeline.LastRound, never))
 }
 
-func (v *verifier) computeIsDue(number int64) bool {
-	sampleMs := v.getSampleTimeMs(number)
-	if sampleMs == v.getSampleTimeMs(number+1) {
-		return false // A quorum's clocks stepped past the whole round.
-	}
-	interval := Interval{sampleMs, sampleMs + v.genesis.PeriodMs}
-	if round := v.rounds[number]; round != nil {
-		interval[1] = max(interval[0], min(interval[1], round.firstReceivedMs))
-	}
-	return interval[1] <= v.endMs && v.hasHealthyQuorum(v.getCommittee(number), interval)
-}
-
-// checkDeadlines requires that every healthy node serves each due round r by the sample time of round r+1.
+// checkDeadlines requires that every healthy node serves each due round by its deadline.
 func (v *verifier) checkDeadlines(promise *Promise) {
 	answers := map[string][]answer{}
 	for _, answer := range v.answers {
 		answers[answer.Node] = append(answers[answer.Node], answer)
 	}
-	for number := int64(1); number <= v.countScheduledRounds(v.endMs); number++ {
-		round, sampleMs := v.rounds[number], v.getSampleTimeMs(number)
-		if !v.isDue(number) || !promise.expect(round != nil, "round %d was due and was not published", number) {
+	servedMs := v.indexServedTimes()
+	for number := int64(1); number <= v.getLastRequiredRound(); number++ {
+		s := v.getSchedule(number)
+		if !s.isDue || !promise.expectInRound(number, s.receivedMs != never, "round %d was due and was not published", number) {
 			continue
 		}
-		window := Interval{sampleMs, sampleMs + v.genesis.PeriodMs}
-		isOnTime := promise.expect(round.firstReceivedMs <= window[1],
-			"round %d was first received %d ms after its sample time", number, round.firstReceivedMs-sampleMs)
-		if !isOnTime || window[1] > v.endMs || !v.hasHealthyQuorum(round.committee, window) {
+		limitMs := s.deadlineMs + v.timeline.ClockToleranceMs
+		if !promise.expectInRound(number, s.receivedMs <= limitMs,
+			"round %d was first received %d ms after its sample time, and %d ms late",
+			number, s.receivedMs-s.sampleMs, s.receivedMs-s.deadlineMs) || s.deadlineMs > v.endMs {
 			continue
 		}
 		// If a fault may have delayed the recorder, only an older round in a later answer shows that the node was late.
-		areClientsAffected := v.areClientsAffected(window)
+		areClientsAffected, health := v.areClientsAffected(Interval{s.startMs, s.deadlineMs}), v.findRoundHealth(s, s.deadlineMs)
 		for _, node := range v.nodes {
-			hasServed := slices.ContainsFunc(answers[node.Name], func(item answer) bool {
-				return item.ReceivedMs <= window[1] && item.body.Round >= number
-			})
-			isExcused := !hasServed && areClientsAffected && !slices.ContainsFunc(answers[node.Name], func(item answer) bool {
-				return item.Kind == record.Latest && item.SentMs > window[1] && item.body.Round < number &&
+			if !health.mustServe(node, s.committee) || slices.Contains(v.timeline.Unrecorded, node.Name) {
+				continue
+			}
+			hasServed := int(number) < len(servedMs[node.Name]) && servedMs[node.Name][number] <= limitMs
+			if hasServed || !areClientsAffected || slices.ContainsFunc(answers[node.Name], func(item answer) bool {
+				return item.Kind == record.Latest && item.SentMs > limitMs && item.body.Round < number &&
 					!v.isAffected(node.Name, getInterval(item.Event), Wiped, Byzantine)
-			})
-			if !isExcused && v.mustServe(node, round.committee, window) {
-				promise.expect(hasServed, "%s did not serve round %d by its deadline", node.Name, number)
+			}) {
+				promise.expectInRound(number, hasServed, "%s did not serve round %d by its deadline", node.Name, number)
 			}
 		}
 	}
 }
 
-// checkAvailability requires that a node answers reads of the latest value while it and a quorum are healthy.
-func (v *verifier) checkAvailability(promise *Promise) {
-	for _, event := range v.events[record.Latest] {
-		index := slices.IndexFunc(v.nodes, func(node record.Node) bool { return node.Name == event.Node })
-		if isSuccess(event) || index >= 0 && v.isReadDue(v.nodes[index], getInterval(event)) {
-			promise.expect(isSuccess(event), "%s: status %d %s%.200s", describe{event}, event.StatusCode, event.Error, event.Body)
+// indexServedTimes returns, by node and round number, when the node first served that round or a later one.
+// In a record with receipts each node has a subscriber that no fault delays, so only its stream counts.
+func (v *verifier) indexServedTimes() map[string][]int64 {
+	answers, servedMs := v.answers, map[string][]int64{}
+	if len(v.receipts) > 0 {
+		answers = v.receipts
+	}
+	lastRound := v.countScheduledRounds(v.endMs)
+	for _, answer := range answers {
+		if servedMs[answer.Node] == nil {
+			servedMs[answer.Node] = slices.Repeat([]int64{never}, int(max(0, lastRound))+1)
+		}
+		first := &servedMs[answer.Node][max(0, min(answer.body.Round, lastRound))]
+		*first = min(*first, answer.ReceivedMs)
+	}
+	for _, timesMs := range servedMs {
+		for number := len(timesMs) - 2; number >= 0; number-- {
+			timesMs[number] = min(timesMs[number], timesMs[number+1])
 		}
 	}
+	return servedMs
 }
 
-// isReadDue reports whether no fault explains a failed read. A restarted node refuses reads until a quorum has answered it.
-func (v *verifier) isReadDue(node record.Node, interval Interval) bool {
-	interval[0] -= v.timeline.SettleMs
-	committee := v.getCommittee(v.getRoundAt(interval[1]) + 1)
-	hasRound := len(v.chain) > 0 && v.chain[0].firstReceivedMs < interval[0]
-	return hasRound && !v.areClientsAffected(interval) && v.mustServe(node, committee, interval) && v.hasHealthyQuorum(committee, interval)
-}
-
-// listHalts returns the faults during which certainly no quorum was connected.
-func (v *verifier) listHalts() []Fault {
-	return slices.DeleteFunc(slices.Clone(v.timeline.Faults), func(fault Fault) bool {
-		return fault.Certain == Interval{} || !fault.preventsQuorum(v.getCommittee(v.getRoundAt(fault.Certain[0])+1))
+// mayBeFenced reports whether the member's process is so new at atMs that it may not sign yet (docs/guides/recovery.md).
+func (v *verifier) mayBeFenced(name string, atMs int64) bool {
+	starts := Interval{atMs - v.genesis.PeriodMs - 2*v.genesis.MaxClockSkewMs, atMs}
+	return !v.timeline.HasShortFences && slices.ContainsFunc(v.faults[name], func(fault *Fault) bool {
+		return fault.restartsProcess() && fault.Possible.overlaps(starts)
 	})
 }
 
-// checkHalt requires that no round that is sampled without a quorum appears before the quorum returns.
-func (v *verifier) checkHalt(promise *Promise) {
-	for _, fault := range v.listHalts() {
-		for number := v.getRoundAt(fault.Certain[0]+clockMarginMs) + 1; number <= v.getRoundAt(fault.Certain[1]); number++ {
-			round := v.rounds[number]
-			promise.expect(round == nil || round.firstReceivedMs > fault.Certain[1], "round %d was published during %s", number, fault.Name)
+// checkMembersCountAgain requires that a member counts again once its own faults, or an outage, have ended.
+func (v *verifier) checkMembersCountAgain(promise *Promise) {
+	// uncountedCounts holds the number of due rounds since the last fault, for the members that have not counted since.
+	uncountedCounts := map[string]int{}
+	for number := int64(1); number <= v.getLastRequiredRound(); number++ {
+		s, round, next := v.getSchedule(number), v.rounds[number], map[string]int{}
+		for index, member := range s.committee.Members {
+			count, isRecovering := uncountedCounts[member.Name]
+			switch {
+			case !s.isDue || !s.includes(member.Name) || v.mayBeFenced(member.Name, s.startMs):
+				next[member.Name] = 0
+			case !isRecovering:
+			case round == nil:
+				next[member.Name] = count
+			case !round.Counted.HasBit(index) && count+1 < recoveryRoundCount:
+				next[member.Name] = count + 1
+			default:
+				promise.expectInRound(number, round.Counted.HasBit(index), "round %d: %s has been healthy again for %d due rounds, "+
+					"and counted in none", number, member.Name, count+1)
+			}
 		}
+		uncountedCounts = next
 	}
 }
 
-// checkLastValue requires that the running nodes keep serving their last round during a halt.
-// A client that a partition cuts off from a node gets no response, which is not the node's answer.
-func (v *verifier) checkLastValue(promise *Promise) {
-	for _, fault := range v.listHalts() {
-		hasAnswered := map[string]bool{}
-		for _, event := range v.events[record.Latest] {
-			interval := getInterval(event)
-			if fault.Certain.contains(interval) && !v.isAffected(event.Node, interval, Down, Wiped, Degraded, Byzantine) {
-				hasAnswered[event.Node] = hasAnswered[event.Node] || isSuccess(event)
-				if event.StatusCode != 0 {
-					promise.expect(event.StatusCode == http.StatusOK, "%s: %s during %s", describe{event}, event.Body, fault.Name)
-				}
-			}
+// checkHalt forbids a round that was both sampled and received while no quorum could form.
+// A round is a case if no quorum could form at its sample time.
+func (v *verifier) checkHalt(promise *Promise) {
+	lastRound, toleranceMs := v.countScheduledRounds(v.endMs), v.timeline.ClockToleranceMs
+	if len(v.chain) > 0 {
+		lastRound = max(lastRound, v.chain[len(v.chain)-1].Round)
+	}
+	for number := int64(1); number <= lastRound; number++ {
+		s := v.getSchedule(number)
+		sampledMs := s.sampleMs - clockMarginMs
+		if len(s.reports) > 0 {
+			sampledMs = v.convertToMs(s.sampledAt)
 		}
-		for name, isAnswered := range hasAnswered {
-			promise.expect(isAnswered, "%s answered no read during %s", name, fault.Name)
+		var faults []*Fault
+		if s.receivedMs != never {
+			faults = v.findHalt(s.committee, Interval{min(sampledMs, s.receivedMs) - toleranceMs, s.receivedMs + toleranceMs})
+		}
+		if faults != nil {
+			promise.expectInRound(number, false, "round %d was sampled and published during %s", number, faults[0].Name)
+		} else if v.findHalt(s.committee, Interval{s.sampleMs + 1, s.sampleMs + 1}) != nil {
+			promise.CaseCount++
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package verify
 
-// The memory that docs/operations.md requires for 120 members and 400 pairs.
+import "cmp"
+
+// The memory that docs/guides/operations.md requires for 120 members and 400 pairs.
 const maxValidatorBytes, maxGatewayBytes = 1_000_000_000, 2_000_000_000
 
 // Memory is a peak of the resident memory of a node's honest process.
@@ -22,7 +24,7 @@ func (v *verifier) checkMemory(promise *Promise) {
 		if !isMeasured {
 			continue
 		}
-		limitBytes := int64(maxValidatorBytes)
+		limitBytes := cmp.Or(v.timeline.MaxValidatorBytes, maxValidatorBytes)
 		if node.IsGateway {
 			limitBytes = maxGatewayBytes
 		}

@@ -12,30 +12,62 @@ import (
 
 const maxListedViolations, slowestRoundCount = 10, 5
 
-// Promise is the result of one check.
+// Violation is one case in which a promise did not hold. Round is 0 if the case belongs to no round.
+type Violation struct {
+	Round  int64
+	Detail string
+}
+
+// Promise is the result of one check, or of all checks of one row.
 type Promise struct {
-	Name                      string
+	Name string
+	// Invariant and NeedsTraces describe a single check.
+	Invariant                 Invariant
+	NeedsTraces               bool
 	CaseCount, ViolationCount int
-	// Violations holds the first few.
-	Violations []string
+	// Violations holds the first few, and the first of each round.
+	Violations []Violation
+
+	isRoundListed map[int64]bool
 }
 
 // expect counts one case, records a violation unless it holds, and returns holds.
 func (p *Promise) expect(holds bool, format string, arguments ...any) bool {
-	p.CaseCount++
-	if !holds {
-		p.ViolationCount++
-		if p.ViolationCount <= maxListedViolations {
-			p.Violations = append(p.Violations, fmt.Sprintf(format, arguments...))
-		}
-	}
-	return holds
+	return p.expectInRound(0, holds, format, arguments...)
 }
 
-// Report is the promise-by-promise result, with figures that are measured and not judged.
+// expectInRound is like expect, for a case that belongs to round.
+func (p *Promise) expectInRound(round int64, holds bool, format string, arguments ...any) bool {
+	if p.CaseCount++; holds {
+		return true
+	}
+	if p.ViolationCount++; p.isRoundListed == nil {
+		p.isRoundListed = map[int64]bool{}
+	}
+	if p.ViolationCount <= maxListedViolations || !p.isRoundListed[round] {
+		p.Violations, p.isRoundListed[round] = append(p.Violations, Violation{round, fmt.Sprintf(format, arguments...)}), true
+	}
+	return false
+}
+
+// Report has one Promise for each row, and figures that are measured and not checked.
 type Report struct {
 	Promises []*Promise
 	Figures  []string
+
+	checks []*Promise
+}
+
+// addCheck adds the result of one check to its row.
+func (r *Report) addCheck(check *Promise) {
+	r.checks = append(r.checks, check)
+	if len(r.Promises) == 0 || r.Promises[len(r.Promises)-1].Name != check.Name {
+		r.Promises = append(r.Promises, &Promise{Name: check.Name})
+	}
+	row := r.Promises[len(r.Promises)-1]
+	row.CaseCount += check.CaseCount
+	row.ViolationCount += check.ViolationCount
+	row.Violations = append(row.Violations, check.Violations[:min(len(check.Violations), maxListedViolations)]...)
 }
 
 // ListViolated returns the names of the violated promises.
@@ -70,7 +102,7 @@ func (r *Report) String() string {
 		}
 		fmt.Fprintf(&table, "| %s | %s | %d |\n", promise.Name, result, promise.CaseCount)
 		for _, violation := range promise.Violations {
-			fmt.Fprintf(&details, "- VIOLATION of %s: %s\n", promise.Name, violation)
+			fmt.Fprintf(&details, "- VIOLATION of %s: %s\n", promise.Name, violation.Detail)
 		}
 	}
 	return fmt.Sprintf("| Promise | Result | Cases |\n|---|---|--:|\n%s\n%s- %s\n", &table, &details, strings.Join(r.Figures, "\n- "))
@@ -113,7 +145,9 @@ func (v *verifier) measure() {
 			errorCount++
 		}
 	}
-	v.addFigure("rounds published, of those scheduled", fmt.Sprintf("%d of %d", len(v.chain), v.countScheduledRounds(v.endMs)))
+	scheduledCount := v.countScheduledRounds(v.endMs)
+	scheduled := slices.DeleteFunc(slices.Clone(v.chain), func(round *publishedRound) bool { return round.Round > scheduledCount })
+	v.addFigure("rounds published, of those scheduled", fmt.Sprintf("%d of %d", len(scheduled), scheduledCount))
 	v.addFigure("ms from the sample to the stream event of a healthy node, in due rounds", formatDistribution(ages))
 	v.addFigure("ms per read of the latest value at healthy nodes", formatDistribution(latencies))
 	v.addFigure("failed reads of the latest value at healthy nodes, and across partitions", errorCount)
@@ -159,7 +193,8 @@ func (v *verifier) summarizeFault(fault *Fault) string {
 	summary := fmt.Sprintf("%d rounds, %d due, %d published, least counted weight %.2f", scheduledCount,
 		dueCount, publishedCount, leastShare)
 	current := v.getRoundAt(fault.Possible[1])
-	if next := v.findNextRound(current); next != nil && fault.preventsQuorum(v.getCommittee(current)) {
+	if next := v.findNextRound(current); next != nil && slices.Contains(haltingEffects, fault.Effect) &&
+		v.isQuorumImpossible(v.getCommittee(current), []*Fault{fault}) {
 		summary += fmt.Sprintf(", a current round %d ms after its end", max(0, next.firstReceivedMs-fault.Possible[1]))
 	}
 	return summary

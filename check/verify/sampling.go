@@ -62,7 +62,7 @@ func (v *verifier) checkSampling(promise *Promise) {
 	v.addFigure("ms from the first to the last sample of healthy members", formatDistribution(spreads))
 }
 
-// getHealthyClockOffset returns false for a member that a fault excuses in round, or whose clock error is unknown.
+// getHealthyClockOffset returns false for a member that a fault exempts in round, or whose clock error is unknown.
 func (v *verifier) getHealthyClockOffset(name string, round *publishedRound) (offsetMs int64, ok bool) {
 	lifetime := v.getLifetime(round)
 	offsetMs, isKnown := v.getClockOffset(name, lifetime)

@@ -28,8 +28,8 @@ type Output struct {
 	Tokens []string `json:"tokens"`
 }
 
-// checkSecrecy searches every node's output for each honest member's salts, and its own output for its prices.
-func (v *verifier) checkSecrecy(promise *Promise) {
+// checkOutputs searches every node's output for each honest member's salts, and its own output for its prices.
+func (v *verifier) checkOutputs(promise *Promise) {
 	prefixWriters, sources, numbers := map[string]string{}, map[string][]string{}, map[string]map[float64]bool{}
 	for _, output := range v.timeline.Outputs {
 		if numbers[output.Node] == nil {

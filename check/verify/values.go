@@ -2,6 +2,7 @@ package verify
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"slices"
 
@@ -10,9 +11,9 @@ import (
 )
 
 const (
-	// transcriptSyncMs is how long a transcript may stay unsynced (docs/storage.md).
+	// transcriptSyncMs is how long a transcript may stay unsynced (docs/reference/storage.md).
 	transcriptSyncMs = 5000
-	// finalPollMs bounds how long before a sample its last poll starts (docs/sources.md).
+	// finalPollMs bounds how long before a sample its last poll starts (docs/guides/sources.md).
 	finalPollMs = 2000
 	// toleranceBps is the price error at which a liquidation counts as wrongful.
 	toleranceBps = 50
@@ -41,16 +42,21 @@ func (v *verifier) checkEligibility(promise *Promise) {
 		}
 	})
 	for index, event := range events {
-		if promise.expect(errs[index] == nil, "%s: %v", describe{event}, errs[index]) {
+		if promise.expectInRound(event.Round, errs[index] == nil, "%s: %v", describe{event}, errs[index]) {
 			v.rounds[event.Round].transcript = &transcripts[index]
 		}
 	}
+}
+
+// checkTranscriptsServed requires a valid transcript of each round, without which its medians are unchecked.
+func (v *verifier) checkTranscriptsServed(promise *Promise) {
 	var lostRounds []int64
 	for _, round := range v.chain {
 		if round.transcript == nil && round.firstReceivedMs < v.endMs {
 			// A power loss may drop a transcript everywhere, and with it the means to check the round.
-			mayBeLost := !v.hasHealthyQuorum(round.committee, Interval{round.firstReceivedMs, round.firstReceivedMs + transcriptSyncMs})
-			promise.expect(mayBeLost, "no gateway served a valid transcript of round %d", round.Round)
+			mayBeLost := !v.timeline.KeepsUnsyncedData &&
+				!v.hasHealthyQuorum(round.committee, Interval{round.firstReceivedMs, round.firstReceivedMs + transcriptSyncMs})
+			promise.expectInRound(round.Round, mayBeLost, "no node served a valid transcript of round %d", round.Round)
 			lostRounds = append(lostRounds, round.Round)
 		}
 	}
@@ -59,13 +65,31 @@ func (v *verifier) checkEligibility(promise *Promise) {
 
 // checkMedians rebuilds each header, with every result, from the round's transcript.
 func (v *verifier) checkMedians(promise *Promise) {
-	for _, round := range v.chain {
+	differences := make([]string, len(v.chain))
+	runParallel(len(v.chain), func(index int) {
+		if round := v.chain[index]; round.transcript != nil {
+			header, results := round.transcript.Recompute(round.FormatVersion, v.genesis, round.committee, round.parent)
+			differences[index] = round.describeDifference(header, results)
+		}
+	})
+	for index, round := range v.chain {
 		if round.transcript != nil {
-			header, _ := round.transcript.Recompute(round.FormatVersion, v.genesis, round.committee, round.parent)
-			promise.expect(header.ComputeHash() == round.Hash,
-				"round %d is %+v, and its reveals yield %+v", round.Round, round.Header, header)
+			promise.expectInRound(round.Round, differences[index] == "", "round %d %s", round.Round, differences[index])
 		}
 	}
+}
+
+// describeDifference returns "" if header is that of r. Otherwise it names the first of results that differs, or both headers.
+func (r *publishedRound) describeDifference(header *proof.Header, results []proof.Result) string {
+	if header.ComputeHash() == r.Hash {
+		return ""
+	}
+	for index, result := range r.Prices {
+		if result.Result != results[index] {
+			return fmt.Sprintf("has the result %v for %s, and its reveals yield %v", result.Result, result.Pair, results[index])
+		}
+	}
+	return fmt.Sprintf("is %+v, and its reveals yield %+v", r.Header, *header)
 }
 
 // getCommitInterval returns when the round's reports may have been chosen. An honest member reveals only once all are fixed.
@@ -77,6 +101,19 @@ func (v *verifier) getCommitInterval(round *publishedRound, revealTimesMs map[st
 	return interval
 }
 
+// wasReportByzantine reports whether the member was Byzantine at the traced instant of its report, or else during commitInterval.
+func (v *verifier) wasReportByzantine(name string, round *publishedRound, commitInterval Interval) bool {
+	for _, report := range v.reports[round.Round] {
+		if v.nodes[report.Node].Name == name && int64(report.Height) == round.Height-1 {
+			// The member applies its faults by its own host's clock.
+			atMs := v.convertToMs(report.At + v.timeline.TraceOffsets[report.Node])
+			commitInterval = Interval{atMs, atMs + 1}
+		}
+	}
+	return v.isAffected(name, commitInterval, Byzantine)
+}
+
+// checkHonestRange requires that each estimate, and the low and high of a firm price, lie within the honest reveals.
 func (v *verifier) checkHonestRange(promise *Promise) {
 	revealTimes := indexSamples(v.timeline.Reveals)
 	for _, round := range v.chain {
@@ -85,7 +122,7 @@ func (v *verifier) checkHonestRange(promise *Promise) {
 		}
 		commitInterval := v.getCommitInterval(round, revealTimes[round.Round])
 		honestReveals := slices.DeleteFunc(slices.Clone(round.transcript.Reveals), func(reveal proof.Reveal) bool {
-			return v.isAffected(round.committee.Members[reveal.MemberIndex].Name, commitInterval, Byzantine)
+			return v.wasReportByzantine(round.committee.Members[reveal.MemberIndex].Name, round, commitInterval)
 		})
 		for pairIndex, result := range round.Prices {
 			values := []proof.Price{result.Low, result.Price, result.High}
@@ -102,30 +139,34 @@ func (v *verifier) checkHonestRange(promise *Promise) {
 					highest = max(highest, price)
 				}
 			}
-			promise.expect(lowest <= values[0] && slices.IsSorted(append(values, highest)),
+			promise.expectInRound(round.Round, lowest <= values[0] && slices.IsSorted(append(values, highest)),
 				"round %d %s: %+v is outside the honest reveals [%s, %s]", round.Round, result.Pair, result.Result, lowest, highest)
 		}
 	}
 }
 
-// checkTimestamps requires that a priced round looks no newer than the honest samples behind it.
+func (r *publishedRound) hasFirmPrice() bool {
+	return slices.ContainsFunc(r.Prices, func(result pairResult) bool { return result.Price != 0 })
+}
+
+// checkTimestamps requires that a priced round looks no newer than the times in its honest reveals.
 func (v *verifier) checkTimestamps(promise *Promise) {
 	for _, round := range v.chain {
-		if round.transcript == nil || !slices.ContainsFunc(round.Prices, func(result pairResult) bool { return result.Price != 0 }) {
+		if round.transcript == nil || !round.hasFirmPrice() {
 			continue
 		}
 		// Timestamps must increase, also after the clocks have stepped back.
 		limitMs, lifetime := round.parent.TimestampMs+1, v.getLifetime(round)
 		for _, reveal := range round.transcript.Reveals {
 			name, sampledMs := round.committee.Members[reveal.MemberIndex].Name, reveal.SampledAtMs
-			if !v.isAffected(name, lifetime, Clock) {
+			if !v.isAffected(name, lifetime, Clock) && !v.isAffected(name, v.getSchedule(round.Round).exposure, ClockSkew) {
 				sampledMs = min(sampledMs, round.firstReceivedMs+clockMarginMs)
 			}
-			if !v.isAffected(name, lifetime, Byzantine) {
+			if !v.wasReportByzantine(name, round, lifetime) {
 				limitMs = max(limitMs, sampledMs)
 			}
 		}
-		promise.expect(round.TimestampMs <= limitMs,
+		promise.expectInRound(round.Round, round.TimestampMs <= limitMs,
 			"round %d has a timestamp %d ms after its newest honest sample", round.Round, round.TimestampMs-limitMs)
 	}
 }

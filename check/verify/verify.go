@@ -14,10 +14,25 @@ import (
 // publishedRound is a round that some client received with a valid certificate.
 type publishedRound struct {
 	*roundBody
+	// text is the JSON of roundBody.
+	text            string
 	committee       *proof.Committee
 	parent          proof.Tip
 	firstReceivedMs int64
 	transcript      *proof.Transcript
+}
+
+// handover is the first published round that names the successor of the committee from.
+type handover struct {
+	number, receivedMs int64
+	from, to           *proof.Committee
+}
+
+// link is a header of the chain, with the state that it extends. results is nil for a base that no node served with its results.
+type link struct {
+	*proof.Header
+	parent  proof.Tip
+	results []pairResult
 }
 
 type verifier struct {
@@ -30,83 +45,73 @@ type verifier struct {
 	committees    map[proof.Hash]*proof.Committee
 	endMs         int64
 	report        Report
+	// faults is indexed by node name, and reports by round. skews holds the faults with the effect ClockSkew.
+	faults  map[string][]*Fault
+	skews   []*Fault
+	reports map[int64][]*record.Report
 
 	// The first checks fill these in for the later ones.
-	answers []answer
-	// bases holds, by hash, the headers that a node served with the certificate of a restart.
-	bases      map[proof.Hash]*proof.Header
-	forgeries  []*record.Event
-	chain      []*publishedRound
-	rounds     map[int64]*publishedRound
-	quorumStep *Fault
-	dueRounds  map[int64]bool
+	answers, receipts []answer
+	sdkReads          []sdkRead
+	// bases holds, by hash, the rounds that a node served with the certificate of a restart.
+	bases           map[proof.Hash]*roundBody
+	forgeries       []*record.Event
+	chain           []*publishedRound
+	rounds          map[int64]*publishedRound
+	firstReceivedMs map[int64]int64
+	links           []link
+	handovers       []handover
+	quorumStep      *Fault
+	accused         map[string]bool
+	served          map[observer]*servedRounds
+
+	// These cache getSchedule and findHalt.
+	schedules map[int64]*schedule
+	halts     map[string]bool
 }
 
-// Run checks the records of all recorders of one network.
+// Run applies every check to the records of all recorders of one network.
 func Run(records []*record.Record, timeline *Timeline) (*Report, error) {
+	v, err := runChecks(records, timeline, checks)
+	if err != nil {
+		return nil, err
+	}
+	v.measure()
+	return &v.report, nil
+}
+
+// RunInvariants applies the checks that have an invariant. They allow any market, and need no probe or consumer program.
+func RunInvariants(records []*record.Record, timeline *Timeline) (*Analysis, error) {
+	v, err := runChecks(records, timeline, slices.DeleteFunc(slices.Clone(checks), func(c check) bool { return c.invariant == "" }))
+	if err != nil {
+		return nil, err
+	}
+	return &Analysis{v.report.checks, v}, nil
+}
+
+func runChecks(records []*record.Record, timeline *Timeline, selected []check) (*verifier, error) {
 	v := &verifier{
 		records: records, timeline: timeline, genesis: &records[0].Genesis, genesisHeader: records[0].Genesis.BuildHeader(),
 		nodes: records[0].Nodes, events: map[record.Kind][]*record.Event{}, rounds: map[int64]*publishedRound{},
-		dueRounds: map[int64]bool{}, bases: map[proof.Hash]*proof.Header{},
+		bases: map[proof.Hash]*roundBody{}, firstReceivedMs: map[int64]int64{}, reports: map[int64][]*record.Report{},
+		schedules: map[int64]*schedule{}, halts: map[string]bool{},
 	}
 	if err := errors.Join(timeline.validate(v.nodes), v.indexEvents()); err != nil {
 		return nil, err
 	}
-	for _, check := range []struct {
-		name string
-		run  func(*Promise)
-	}{
-		{"certificate", v.checkCertificates},
-		{"agreement", v.checkAgreement},
-		{"order", v.checkOrder},
-		{"history", v.checkHistory},
-		{"eligibility", v.checkEligibility},
-		{"median", v.checkMedians},
-		{"validity", v.checkHonestRange},
-		{"no-guess", v.checkNoGuess},
-		{"abstention", v.checkAbstention},
-		{"durability", v.checkDurability},
-		{"recovery", v.checkNoRegression},
-		{"deadline", v.checkDeadlines},
-		{"availability", v.checkAvailability},
-		{"inclusion", v.checkInclusion},
-		{"counting", v.checkCounting},
-		{"coverage", v.checkCoverage},
-		{"warm-up", v.checkWarmUp},
-		{"cold-start", v.checkColdStart},
-		{"halt", v.checkHalt},
-		{"last-value", v.checkLastValue},
-		{"staleness", v.checkStaleness},
-		{"freshness", v.checkFreshness},
-		{"timestamp", v.checkTimestamps},
-		{"accuracy", v.checkAccuracy},
-		{"bounds", v.checkBounds},
-		{"rotation", v.checkRotation},
-		{"evidence", v.checkEvidence},
-		{"consumers", v.checkConsumers},
-		{"sdk", v.checkSDKReads},
-		{"isolation", v.checkIsolation},
-		{"sampling", v.checkSampling},
-		{"clock-step", v.checkClockStep},
-		{"secrecy", v.checkSecrecy},
-		{"memory", v.checkMemory},
-		{ExitProbe, v.checkProbes},
-		{LockProbe, v.checkProbes},
-		{BundleProbe, v.checkProbes},
-		{LimitsProbe, v.checkProbes},
-		{ConnectionLimitProbe, v.checkProbes},
-		{RateLimitProbe, v.checkProbes},
-		{SlowSubscriberProbe, v.checkProbes},
-		{ForeignNetworkProbe, v.checkProbes},
-		{RetiredKeysProbe, v.checkProbes},
-		{InjectionProbe, v.checkInjection},
-	} {
-		promise := &Promise{Name: check.name}
-		check.run(promise)
-		v.report.Promises = append(v.report.Promises, promise)
+	if deadlineMs := v.getDeadlineMs(); deadlineMs < v.genesis.PeriodMs || deadlineMs > v.genesis.DeadlineMs() {
+		return nil, fmt.Errorf("deadline_ms is %d, expected %d to %d", deadlineMs, v.genesis.PeriodMs, v.genesis.DeadlineMs())
 	}
-	v.measure()
-	return &v.report, nil
+	v.indexFaults()
+	for _, report := range timeline.Reports {
+		v.reports[int64(report.Round)] = append(v.reports[int64(report.Round)], report)
+	}
+	for _, c := range selected {
+		promise := &Promise{Name: c.row, Invariant: c.invariant, NeedsTraces: c.needsTraces}
+		c.run(v, promise)
+		v.report.addCheck(promise)
+	}
+	return v, nil
 }
 
 func (v *verifier) indexEvents() error {
@@ -125,12 +130,17 @@ func (v *verifier) indexEvents() error {
 	for _, event := range v.events[record.End] {
 		v.endMs = min(v.endMs, event.ReceivedMs)
 	}
-	v.committees = map[proof.Hash]*proof.Committee{v.genesisHeader.NextCommitteeHash: &v.genesis.Committee}
+	genesisCommittee, isDecoded := v.genesis.Committee, map[string]bool{}
+	v.committees = map[proof.Hash]*proof.Committee{v.genesisHeader.NextCommitteeHash: &genesisCommittee}
 	for _, event := range v.events[record.Committee] {
 		var committee proof.Committee
-		if isSuccess(event) && json.Unmarshal([]byte(event.Body), &committee) == nil {
+		if isSuccess(event) && !isDecoded[event.Body] && json.Unmarshal([]byte(event.Body), &committee) == nil {
+			isDecoded[event.Body] = true
 			v.committees[committee.ComputeHash()] = &committee
 		}
+	}
+	for _, committee := range v.committees {
+		committee.Prepare()
 	}
 	return nil
 }
@@ -149,10 +159,22 @@ func (v *verifier) getCommittee(round int64) *proof.Committee {
 	if next := v.findNextRound(round); next != nil {
 		return next.committee
 	}
-	if len(v.chain) > 0 {
-		return v.chain[len(v.chain)-1].committee
+	// The last header may be a handover that only a restart has certified.
+	if count := len(v.links); count > 0 && v.committees[v.links[count-1].NextCommitteeHash] != nil {
+		return v.committees[v.links[count-1].NextCommitteeHash]
 	}
-	return &v.genesis.Committee
+	return v.getCommitteeAt(never)
+}
+
+// getCommitteeAt returns the committee that follows the newest round that a client had received by timeMs.
+func (v *verifier) getCommitteeAt(timeMs int64) *proof.Committee {
+	committee := v.committees[v.genesisHeader.NextCommitteeHash]
+	for _, handover := range v.handovers {
+		if handover.receivedMs <= timeMs {
+			committee = handover.to
+		}
+	}
+	return committee
 }
 
 func (v *verifier) getRoundAt(timeMs int64) int64 {

@@ -156,6 +156,21 @@ func markStaleAfterRestart(f *fixture, state string) {
 	f.find(record.Latest, 2).IsStale = true
 }
 
+// addTracedReport traces a report of member a for round 2, offsetMs after the sample time and with another commit than the sealed one.
+func addTracedReport(offsetMs int64) func(*fixture) {
+	return func(f *fixture) {
+		f.timeline.Reports = []*record.Report{{Stamp: record.Stamp{At: convertToDuration(2*periodMs + offsetMs)}, Height: 3, Round: 2}}
+	}
+}
+
+// traceTimelyCommits lets members a and b freeze the commits of all members in round, which must precede the skipped rounds.
+func traceTimelyCommits(f *fixture, round uint64) {
+	for node := range 2 {
+		f.timeline.Steps = append(f.timeline.Steps,
+			&record.Step{Stamp: record.Stamp{Node: node}, Height: 2*round - 1, Kind: record.StepFreeze, Received: proof.Bytes{0b1111}})
+	}
+}
+
 var mutatedRecords = []struct {
 	promise, name string
 	defects       defects
@@ -354,6 +369,45 @@ var mutatedRecords = []struct {
 	{promise: "secrecy", name: "salt in the log of a peer", mutate: addToken("a", LogSource, leakedSalt.String())},
 	{promise: "secrecy", name: "salt in base64", mutate: addToken("b", LogSource, base64.StdEncoding.EncodeToString(leakedSalt[:]))},
 	{promise: "secrecy", name: "price in a metric", mutate: addToken("b", MetricsSource, "1.0000001e+02")},
+	{promise: "secrecy", name: "release before a quorum has voted", mutate: func(f *fixture) {
+		f.timeline.Steps = []*record.Step{{Height: 3, Kind: record.StepFinalize}, {Height: 3, Kind: record.StepRelease}}
+	}},
+	{promise: "eligibility", name: "commit that the member never made", mutate: addTracedReport(0)},
+	{promise: "timestamp", name: "timestamp after every traced sample", mutate: addTracedReport(-traceToleranceMs - 1)},
+	{promise: "inclusion", name: "commit that half of the members had", defects: defects{unsealed: map[int64]string{2: "d"}},
+		mutate: func(f *fixture) { traceTimelyCommits(f, 2) }},
+	{promise: "rotation", name: "handover to an unplanned committee", mutate: func(f *fixture) {
+		f.timeline.ApprovedCommittees = []proof.Hash{f.Genesis.Committee.ComputeHash()}
+	}},
+	{promise: "rotation", name: "handover inside an epoch", defects: defects{editHeader: func(header *proof.Header) {
+		if header.Round == 3 {
+			header.NextCommitteeHash = buildCommittee(header.CommitteeHash, "a", "b", "c", "e").ComputeHash()
+		}
+	}}},
+	{promise: "durability", name: "round missing from every history", mutate: func(f *fixture) {
+		for range f.Nodes {
+			f.remove(f.find(record.History, 2))
+		}
+	}},
+	{promise: "recovery", name: "latest round regresses after a restart", mutate: func(f *fixture) {
+		event := f.find(record.Latest, 2)
+		event.SentMs, event.ReceivedMs = getTime(3, 300), getTime(3, 301)
+		addFault(f, Down, Interval{getTime(3, 250), getTime(3, 260)}, "a")
+	}},
+	{promise: "recovery", name: "member never counts after a partition", defects: defects{withholder: "b"}},
+	{promise: "availability", name: "refusal of a departed member that holds a round", mutate: func(f *fixture) {
+		f.add(record.Event{Kind: record.Latest, Node: "d", SentMs: getTime(roundCount, 500), ReceivedMs: getTime(roundCount, 501)})
+		refuse(f.Events[len(f.Events)-1], http.StatusServiceUnavailable, "{}")
+	}},
+	{promise: "halt", name: "round while two faults leave no quorum", mutate: func(f *fixture) {
+		addFault(f, Down, Interval{getTime(1, 0), getTime(3, 0)}, "c")
+		addFault(f, Wiped, Interval{getTime(1, 0), getTime(3, 0)}, "d")
+	}},
+	{promise: "evidence", name: "malformed list", mutate: func(f *fixture) { f.find(record.Evidence, 0).Body = "[" }},
+	{promise: "evidence", name: "member that turns Byzantine only later", mutate: func(f *fixture) {
+		addEvidence(f, "a")
+		addFault(f, Byzantine, Interval{getTime(9, 0), getTime(9, 1)}, "a")
+	}},
 	{promise: ConnectionLimitProbe, name: "failed probe", mutate: failProbe(ConnectionLimitProbe)},
 	{promise: RateLimitProbe, name: "failed probe", mutate: failProbe(RateLimitProbe)},
 	{promise: SlowSubscriberProbe, name: "failed probe", mutate: failProbe(SlowSubscriberProbe)},
@@ -389,21 +443,75 @@ func TestCorrectRecordShowsEveryPromise(t *testing.T) {
 }
 
 func TestMutatedRecordsAreRejected(t *testing.T) {
+	isViolated := make([]bool, len(checks))
 	for _, test := range mutatedRecords {
 		t.Run(test.promise+"/"+test.name, func(t *testing.T) {
 			f := buildFixture(test.defects)
 			if test.mutate != nil {
 				test.mutate(f)
 			}
-			require.Contains(t, verifyFixture(t, f).ListViolated(), test.promise)
+			report := verifyFixture(t, f)
+			require.Contains(t, report.ListViolated(), test.promise)
+			for index, check := range report.checks {
+				isViolated[index] = isViolated[index] || check.Name == test.promise && check.ViolationCount > 0
+			}
 		})
 	}
+	for index, check := range checks {
+		require.True(t, isViolated[index], "no mutated record violates checks[%d] of the row %s", index, check.row)
+	}
+}
+
+func TestDeadlineIsFiveSecondsUnlessTheTimelineTightensIt(t *testing.T) {
+	for delayMs, isLate := range map[int64]bool{periodMs + 1: false, 5000: false, 5001: true} {
+		f := buildFixture(defects{})
+		f.timeline.DeadlineMs = 0
+		for _, event := range f.Events {
+			if event.Node == "a" && event.ReceivedMs > getTime(9, 0) {
+				event.ReceivedMs = max(event.ReceivedMs, getTime(9, delayMs))
+			}
+		}
+		require.Equal(t, isLate, slices.Contains(verifyFixture(t, f).ListViolated(), "deadline"), "delay of %d ms", delayMs)
+	}
+	_, err := Run([]*record.Record{&buildFixture(defects{}).Record}, &Timeline{FormatVersion: 1, DeadlineMs: 5001})
+	require.ErrorContains(t, err, "deadline_ms is 5001, expected 2000 to 5000")
 }
 
 func TestSamplingTimesThatMembersCapAreValid(t *testing.T) {
 	f := buildFixture(defects{})
 	stepClock(15_000)(f)
 	require.NotContains(t, verifyFixture(t, f).ListViolated(), "sampling")
+}
+
+func TestRestartedMemberNeedNotCountDuringItsFence(t *testing.T) {
+	for _, hasShortFences := range []bool{false, true} {
+		f := buildFixture(defects{withholder: "b", maxClockSkewMs: 15_000})
+		f.timeline.HasShortFences = hasShortFences
+		require.Equal(t, hasShortFences, slices.Contains(verifyFixture(t, f).ListViolated(), "recovery"))
+	}
+}
+
+func TestOnlyAFaultThatCanHideATickExemptsAnOmittedCommit(t *testing.T) {
+	const round = 3
+	acrossTick := Interval{getTime(round-1, -100), getTime(round-1, 100)}
+	betweenTicks := Interval{getTime(round-1, 900), getTime(round-1, 950)}
+	for name, test := range map[string]struct {
+		fault    Fault
+		isExempt bool
+	}{
+		"pause across the last tick":     {Fault{Effect: Down, Possible: acrossTick, KeepsProcess: true}, true},
+		"pause between the ticks":        {Fault{Effect: Down, Possible: betweenTicks, KeepsProcess: true}, false},
+		"restart between the ticks":      {Fault{Effect: Down, Possible: betweenTicks}, true},
+		"slow link across the last tick": {Fault{Effect: SlowLink, Possible: acrossTick}, false},
+		"partition across the last tick": {Fault{Effect: PeerPartition, Possible: acrossTick,
+			Sides: map[string]int{"a": 0, "b": 0, "c": 0, "d": 1, "e": 0}}, true},
+	} {
+		f := buildFixture(defects{unsealed: map[int64]string{round: "d"}})
+		traceTimelyCommits(f, round)
+		test.fault.Nodes, test.fault.SettleMs = []string{"d"}, 1
+		f.timeline.Faults = append(f.timeline.Faults, test.fault)
+		require.Equal(t, !test.isExempt, slices.Contains(verifyFixture(t, f).ListViolated(), "inclusion"), name)
+	}
 }
 
 func TestLateEntryNeedNotCount(t *testing.T) {
@@ -452,7 +560,7 @@ func TestReportIsHonestIfItsMemberTurnsByzantineAfterTheSeal(t *testing.T) {
 	}
 }
 
-func TestLateNodeWithAFaultIsExcused(t *testing.T) {
+func TestLateNodeWithAFaultIsExempt(t *testing.T) {
 	f := buildFixture(defects{})
 	delayStream(f, "c")
 	addFault(f, Degraded, Interval{getTime(2, 500), getTime(2, 600)}, "c")
@@ -534,15 +642,15 @@ func TestSamplingTimesAreCorrectedForAClockStep(t *testing.T) {
 	require.NotContains(t, verifyFixture(t, f).ListViolated(), "sampling")
 }
 
-func TestUncountedNewcomerIsNamedWithItsExcuse(t *testing.T) {
-	const violation = "does not count the new member e (sealed: true), and no fault excuses it"
+func TestUncountedNewMemberIsNamedWithItsExemption(t *testing.T) {
+	const violation = "does not count the new member e (sealed: true), and no fault exempts it"
 	f := buildFixture(defects{withholder: "e"})
 	require.Contains(t, verifyFixture(t, f).String(), violation)
 
 	addFault(f, Degraded, Interval{getTime(approvalRound, 0), getTime(roundCount, 0)}, "e")
 	report := verifyFixture(t, f).String()
 	require.NotContains(t, report, violation)
-	require.Contains(t, report, "uncounted new member e: excused by added")
+	require.Contains(t, report, "uncounted new member e: exempted by added")
 }
 
 func TestInvalidTimelineNamesTheValue(t *testing.T) {

@@ -15,11 +15,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/internal/devnet"
-	"github.com/pico-markets/oracle/internal/faulttest/lab/check"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/harness"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/plot"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/report"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
@@ -39,7 +39,7 @@ func loadScenario(command *cobra.Command, path string, options *harness.Options)
 		return err
 	}
 	if options.Plan, err = scenario.Parse(text); err == nil {
-		err = errors.Join(check.ValidateExpectations(options.Plan), options.CheckOldProgram())
+		err = errors.Join(report.ValidateExpectations(options.Plan), options.CheckOldProgram())
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -51,7 +51,8 @@ func loadScenario(command *cobra.Command, path string, options *harness.Options)
 
 // runScenario first removes the results of an earlier run, which could pass for those of this one.
 func runScenario(command *cobra.Command, options harness.Options) error {
-	for _, name := range []string{reportFileName, plotFileName, history.FileName, history.CompressedFileName, "manifest.json"} {
+	for _, name := range []string{reportFileName, plotFileName, history.FileName, history.CompressedFileName,
+		history.RecordFileName, "manifest.json"} {
 		if err := os.Remove(filepath.Join(options.OutputDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -81,7 +82,7 @@ func newRunCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&options.OutputDirectory, "out", "",
-		"directory for the manifest, history, report, plot, and the nodes' homes and logs")
+		"directory for the manifest, history, record, report, plot, and the nodes' homes and logs")
 	command.Flags().StringVar(&options.OldProgram, "old-oracle", "", "the oracle binary that the nodes run until the scenario's upgrade")
 	addProfileFlag(command, &options)
 	return requireFlags(command, "out")
@@ -142,7 +143,7 @@ func newHostCommand() *cobra.Command {
 	flags.BoolVar(&options.EmulatesTopology, "emulate-topology", false,
 		"apply the scenario's topology and loss_percent, for hosts on one local network")
 	flags.StringVar(&options.DataDirectory, "data", "", "directory for the nodes' homes and logs; those of an earlier run are replaced")
-	flags.StringVar(&options.OutputDirectory, "out", "", "directory for "+history.CompressedFileName)
+	flags.StringVar(&options.OutputDirectory, "out", "", "directory for "+history.CompressedFileName+" and "+history.RecordFileName)
 	addProfileFlag(command, &options)
 	return requireFlags(command, "hosts", "host-index", "genesis-time", "data", "out")
 }
@@ -165,27 +166,27 @@ func newCheckCommand() *cobra.Command {
 }
 
 // writeReport checks the histories in directories, and writes the report and the plot.
-func writeReport(title, outputDirectory string, directories ...string) (*check.Report, error) {
+func writeReport(title, outputDirectory string, directories ...string) (*report.Report, error) {
 	recorded, err := history.ReadDirectories(directories...)
 	if err != nil {
 		return nil, err
 	}
-	report, err := check.Check(recorded)
+	result, err := report.Build(recorded)
 	if err != nil {
 		return nil, err
 	}
-	return report,
-		errors.Join(os.MkdirAll(outputDirectory, 0o750), jsonfile.Write(filepath.Join(outputDirectory, reportFileName), report, 0o644),
-			os.WriteFile(filepath.Join(outputDirectory, plotFileName), plot.Draw(title, report), 0o644))
+	return result,
+		errors.Join(os.MkdirAll(outputDirectory, 0o750), jsonfile.Write(filepath.Join(outputDirectory, reportFileName), result, 0o644),
+			os.WriteFile(filepath.Join(outputDirectory, plotFileName), plot.Draw(title, result), 0o644))
 }
 
 func checkHistories(output io.Writer, title, outputDirectory string, directories ...string) error {
-	report, err := writeReport(title, outputDirectory, directories...)
+	result, err := writeReport(title, outputDirectory, directories...)
 	if err != nil {
 		return err
 	}
-	if report.WriteSummary(output); !report.Passed {
-		return fmt.Errorf("%d violations and %d other failures; see %s", len(report.Violations), len(report.Failures),
+	if result.WriteSummary(output); !result.Passed {
+		return fmt.Errorf("%d violations and %d other failures; see %s", len(result.Violations), len(result.Failures),
 			filepath.Join(outputDirectory, reportFileName))
 	}
 	return nil

@@ -1,28 +1,20 @@
 package main
 
 import (
-	"encoding/json"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/check/record"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
-	"github.com/pico-markets/oracle/internal/faulttest/lab/record"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/clients"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
-
-type loadLine struct {
-	LatencyMs int64       `json:"latency_ms"`
-	Pair      string      `json:"pair"`
-	Round     uint64      `json:"round,omitzero"`
-	Price     chain.Price `json:"price,omitzero"`
-	Error     string      `json:"error,omitzero"`
-}
 
 func newLoadCommand() *cobra.Command {
 	var genesisFile string
@@ -45,14 +37,12 @@ func newLoadCommand() *cobra.Command {
 			}
 			defer sdk.Close()
 			var mutex sync.Mutex
-			encoder := json.NewEncoder(command.OutOrStdout())
-			record.IssueReads(command.Context(), options.Genesis, load, time.Now().UnixNano(), []*client.Client{sdk},
-				func(read *history.Read) {
+			clients.IssueReads(command.Context(), options.Genesis, load, time.Now().UnixNano(), []*client.Client{sdk},
+				func(event *record.Event, _ uint64) {
 					mutex.Lock()
 					defer mutex.Unlock()
 					if err == nil {
-						err = encoder.Encode(loadLine{read.Latency.Milliseconds(), options.Genesis.Committee.Pairs[read.Pair], read.Round,
-							read.Price, read.Error})
+						_, err = fmt.Fprintln(command.OutOrStdout(), event.Body)
 					}
 				})
 			return err
@@ -68,12 +58,12 @@ func newLoadCommand() *cobra.Command {
 
 func newSubscribersCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:    record.SubscribersCommandName,
+		Use:    clients.SubscribersCommandName,
 		Short:  "Run the subscribers of a scenario",
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return record.RunSubscribers(command.Context(), command.InOrStdin(), command.OutOrStdout())
+			return clients.RunSubscribers(command.Context(), command.InOrStdin(), command.OutOrStdout())
 		},
 	}
 }

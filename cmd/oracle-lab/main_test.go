@@ -16,9 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/devnet"
-	"github.com/pico-markets/oracle/internal/faulttest/lab/check"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/harness"
-	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/report"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
@@ -42,10 +41,10 @@ func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	return command
 }
 
-func readReport(t *testing.T, directory string) *check.Report {
-	report := new(check.Report)
-	require.NoError(t, jsonfile.Read(filepath.Join(directory, reportFileName), report))
-	return report
+func readReport(t *testing.T, directory string) *report.Report {
+	result := new(report.Report)
+	require.NoError(t, jsonfile.Read(filepath.Join(directory, reportFileName), result))
+	return result
 }
 
 func requireNoChildren(t *testing.T, manifest *devnet.Manifest) {
@@ -77,18 +76,18 @@ func TestRunWithFaults(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	require.NoError(t, newCommand(t, "run", "testdata/faults.toml", "--out", directory).Run())
-	report := readReport(t, directory)
-	require.Equal(t, 1, report.Handovers)
-	require.Positive(t, report.BehaviorFirings["lie_api"])
-	require.Positive(t, report.RoundsDue)
-	require.Greater(t, report.PriceAgeMs.Min, 200.0, "no round can cross wan5 faster")
+	result := readReport(t, directory)
+	require.Equal(t, 1, result.Handovers)
+	require.Positive(t, result.BehaviorFirings["lie_api"])
+	require.Positive(t, result.RoundsDue)
+	require.Greater(t, result.PriceAgeMs.Min, 200.0, "no round can cross wan5 faster")
 	require.FileExists(t, filepath.Join(directory, plotFileName))
 	manifest, err := devnet.ReadManifest(directory)
 	require.NoError(t, err)
 	requireNoChildren(t, manifest)
 }
 
-func TestSuiteFailsOnAMajorityOfLiars(t *testing.T) {
+func TestSuiteFailsOnAByzantineMajority(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	command := newCommand(t, "suite", "testdata/majority.toml", "--out", directory)
@@ -96,7 +95,7 @@ func TestSuiteFailsOnAMajorityOfLiars(t *testing.T) {
 	output, err := command.Output()
 	require.Error(t, err)
 	require.Contains(t, string(output), "| majority | FAIL |")
-	require.True(t, slices.ContainsFunc(readReport(t, filepath.Join(directory, "majority")).Violations, func(v history.Violation) bool {
+	require.True(t, slices.ContainsFunc(readReport(t, filepath.Join(directory, "majority")).Violations, func(v report.Violation) bool {
 		return v.Invariant == "validity"
 	}))
 }
@@ -163,14 +162,14 @@ func TestHostsAndCheck(t *testing.T) {
 		require.NoError(t, host.Wait())
 	}
 	require.NoError(t, newCommand(t, "check", outputs[0], outputs[1]).Run())
-	report := readReport(t, outputs[0])
+	result := readReport(t, outputs[0])
 	// Other tests share the cores.
-	require.Empty(t, slices.DeleteFunc(report.Warnings, func(warning string) bool {
+	require.Empty(t, slices.DeleteFunc(result.Warnings, func(warning string) bool {
 		return strings.HasPrefix(warning, "the machine was overloaded")
 	}))
-	require.Equal(t, 2, report.HostClockOffsetMs.Count)
-	require.Less(t, report.NoPriceRounds, report.RoundsPublished)
+	require.Equal(t, 2, result.HostClockOffsetMs.Count)
+	require.Less(t, result.NoPriceRounds, result.RoundsPublished)
 	require.NoError(t, vendors.Wait())
-	require.Equal(t, 4, report.CPUMsPerRound.Count)
+	require.Equal(t, 4, result.CPUMsPerRound.Count)
 	require.Error(t, newCommand(t, "check", outputs[0], outputs[0]).Run())
 }

@@ -57,16 +57,22 @@ func TestBadArgumentsAreNamed(t *testing.T) {
 func TestSlowestAttackIsStoredAndReplays(t *testing.T) {
 	directory := t.TempDir()
 	output, err := runCommand(t,
-		"slowest --members 4 --pairs 1 --rounds 2 --byzantine 1 --runs 20 --workers 1 --seed 1 --output "+directory)
+		"slowest --members 4 --pairs 1 --rounds 2 --byzantine 1 --runs 200 --workers 1 --seed 1 --output "+directory)
 	require.NoError(t, err)
-	require.Contains(t, output, "20 runs")
+	require.Contains(t, output, "200 runs")
 	output, err = runCommand(t, "replay "+filepath.Join(directory, "1-slowest.json"))
 	require.NoError(t, err)
 	require.Contains(t, output, "round 2: sampled at")
-	output, err = runCommand(t, "bench --members 8 --pairs 1 --rounds 2 --runs 1 --byzantine 2 --attack "+filepath.Join(directory,
-		"1-slowest.json"))
+	require.Regexp(t, `views ([1-9]|\d+ and [1-9])`, output, "the slowest attack fails a view")
+
+	// A found attack names members by index, so only a stored one is sure to slow another committee.
+	const benchCommand = "bench --members 8 --pairs 1 --rounds 2 --runs 1 --byzantine 2 --attack "
+	_, err = runCommand(t, benchCommand+filepath.Join(directory, "1-slowest.json"))
+	require.NoError(t, err)
+	output, err = runCommand(t, benchCommand+"../../internal/faulttest/adversary/testdata/slow-entries-with-one-holder.json")
 	require.NoError(t, err)
 	require.Contains(t, output, "event slow_path")
+	require.Contains(t, output, "event nullification")
 }
 
 func TestSurvivorsMustMatchTheirList(t *testing.T) {

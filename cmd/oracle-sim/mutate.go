@@ -22,10 +22,12 @@ var survivorList string
 // mutatedPatterns select the code that decides what is signed or accepted.
 var mutatedPatterns = []string{
 	"internal/protocol/signing/*.go", "internal/protocol/consensus/*.go", "internal/protocol/pool/*.go",
-	"internal/protocol/restart/*.go", "internal/protocol/blocksync/verification/*.go",
+	"internal/protocol/absence/*.go", "internal/protocol/restart/*.go", "internal/protocol/blocksync/verification/*.go",
+	"internal/migration/votelog/*.go",
 	"chain/committee.go", "chain/evidence.go", "chain/fork.go", "chain/header.go", "chain/merkle.go", "chain/results.go", "chain/reveal.go",
 	"chain/round.go", "chain/seal.go", "chain/tip.go", "chain/transcript.go", "chain/verifier.go", "chain/vote.go",
-	"chain/build.go", "chain/handover.go", "chain/quantiles.go", "chain/restart.go", "chain/history.go",
+	"chain/build.go", "chain/ed25519.go", "chain/edwards.go", "chain/handover.go", "chain/quantiles.go", "chain/restart.go",
+	"chain/history.go",
 }
 
 func listFiles(patterns []string) (paths []string, err error) {

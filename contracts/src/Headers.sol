@@ -43,7 +43,7 @@ library Headers {
     uint256 private constant FINALIZE = 3;
     uint256 private constant RESTART = 4;
 
-    /// @notice A header or certificate is truncated, or a body does not belong to its summary.
+    /// @notice A header or certificate is truncated, a body does not belong to its summary, or an incarnation exceeds its round.
     error InvalidHeader();
     /// @notice A certificate of this kind and view does not prove the header final.
     error NotFinal(uint256 kind, uint256 viewNumber);

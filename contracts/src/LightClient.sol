@@ -332,6 +332,8 @@ abstract contract LightClient {
     }
 
     function setTip(Header memory header, uint256 time, bool isHandover) private {
+        // compareHistory takes evidence only from the round of the tip's incarnation on, which real headers must reach.
+        if (header.incarnation > header.round) revert Headers.InvalidHeader();
         tip = Tip(uint40(header.round), uint40(header.incarnation), uint40(time), Status.Active, isHandover, bytes15(header.hash));
     }
 

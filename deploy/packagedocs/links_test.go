@@ -18,7 +18,7 @@ import (
 
 func TestEveryLinkAndAnchorOfTheManualResolves(t *testing.T) {
 	repository := os.DirFS("../..")
-	for _, pattern := range []string{"*.md", "docs/*.md", "*/README.md", "*/*/README.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "*/README.md", "*/*/README.md"} {
 		pageNames, err := fs.Glob(repository, pattern)
 		require.NoError(t, err)
 		require.NotEmpty(t, pageNames, pattern)

@@ -39,7 +39,11 @@ func copyManual(repository fs.FS, outputDirectory string) error {
 	if err != nil {
 		return err
 	}
-	names = append(names, "README.md", "CHANGELOG.md")
+	nestedNames, err := fs.Glob(repository, "docs/*/*.*")
+	if err != nil {
+		return err
+	}
+	names = slices.Concat(names, nestedNames, []string{"README.md", "CHANGELOG.md"})
 
 	for layoutName, mapPath := range layouts {
 		layoutDirectory := filepath.Join(outputDirectory, layoutName)

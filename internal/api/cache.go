@@ -25,7 +25,6 @@ type encodedRound struct {
 	getHeaderJSON   func() []byte
 	getWholeJSON    func() []byte
 	getTree         func() *chain.ResultTree
-	getEncoder      func() *evm.Encoder
 	getEncodedWords func() []encodedWord
 	// compactAlone needs no base. compactDelta needs the parent's results, and is nil if those were not cached or have other pairs.
 	compactAlone, compactDelta *compactRound
@@ -33,6 +32,8 @@ type encodedRound struct {
 	getPairTable func() []atomic.Pointer[[]byte]
 	listingsJSON atomic.Pointer[[]byte]
 	window       atomic.Pointer[encodedWindow]
+	// encoder has the certificate with the late votes.
+	encoder atomic.Pointer[evm.Encoder]
 	// revision is the store's, from before a cached round was read.
 	revision uint64
 	// findIndexedPath is nil for a round that many requests share, whose whole tree is cheaper.
@@ -55,7 +56,6 @@ func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRou
 		getPairTable: sync.OnceValue(func() []atomic.Pointer[[]byte] { return make([]atomic.Pointer[[]byte], len(committee.Pairs)) }),
 	}
 	e.getEncodedWords = sync.OnceValue(func() []encodedWord { return encodeWords(e.getTree()) })
-	e.getEncoder = sync.OnceValue(func() *evm.Encoder { return evm.NewEncoder(round, committee, e.getTree) })
 	return e
 }
 

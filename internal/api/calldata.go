@@ -5,7 +5,9 @@ import (
 	"net/http"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/evm"
+	"github.com/pico-markets/oracle/internal/latevotes"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -19,8 +21,13 @@ func (s *Server) serveCalldata(w http.ResponseWriter, r *request) error {
 		return err
 	}
 	var fields []byte
+	encoder := s.getEncoder(round.encodedRound)
+	if round.age == fresh {
+		// At a short period, the wait for late votes can exceed the round's remaining freshness.
+		round.age = s.computeStaleness(round.encodedRound, r.wasRecovered)
+	}
 	err = s.workers.RunStep(r.Context(), func() error {
-		update, err := round.getEncoder().EncodeUpdate(pairs, options)
+		update, err := encoder.EncodeUpdate(pairs, options)
 		if err == nil {
 			fields = encodeOpenObject(update)
 		}
@@ -60,4 +67,35 @@ func (s *Server) selectCalldataRound(r *request) (selectedRound, error) {
 	}
 	round, err := s.loadRound(r.Context(), parent.next.Round, representation{pairs: []string{}})
 	return selectedRound{encodedRound: round, age: historical}, err
+}
+
+func (s *Server) serveCertificate(w http.ResponseWriter, r *request) error {
+	number := r.getPathRound()
+	if r.err != nil {
+		return r.err
+	}
+	r.isSmallRead = true
+	round, err := s.loadRound(r.Context(), number, representation{pairs: []string{}})
+	if err != nil {
+		return err
+	}
+	// Another node, or this one after its next start, can have more signers.
+	writeBody(w, contentJSON, cacheNever, encodeJSON(new(s.getFullestCertificate(round))))
+	return nil
+}
+
+// getFullestCertificate may wait for peers or upstreams, so it must not occupy a worker.
+func (s *Server) getFullestCertificate(round *encodedRound) chain.Certificate {
+	// The copy of the header keeps the round's results out of the cache.
+	request := latevotes.Request{Header: new(round.Header), Committee: round.committee, Certificate: round.Certificate}
+	return s.certificates.GetCertificate(request, s.store.LatestHeight())
+}
+
+func (s *Server) getEncoder(round *encodedRound) *evm.Encoder {
+	if round.encoder.Load() == nil {
+		withLateVotes := *round.Round
+		withLateVotes.Certificate = s.getFullestCertificate(round)
+		round.encoder.CompareAndSwap(nil, evm.NewEncoder(&withLateVotes, round.committee, round.getTree))
+	}
+	return round.encoder.Load()
 }

@@ -10,7 +10,9 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/evm"
+	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/latevotes"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
@@ -42,6 +44,16 @@ func TestCalldataProvesTheSelectedRound(t *testing.T) {
 	network.AdvanceClock(time.Minute)
 	require.Equal(t, new(true), getJSON[answer](t, node.URL+"/v1/calldata?pairs=BTC-USD").Stale)
 	require.Nil(t, getJSON[answer](t, node.URL+"/v1/calldata?pairs=BTC-USD"+afterRound2).Stale)
+}
+
+func TestCalldataIsFlaggedIfItsRoundBecomesStaleDuringTheWaitForLateVotes(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(2)
+	node := network.StartNode(t, apitest.NodeOptions{API: api.Options{FetchCertificate: func(request latevotes.Request) chain.Certificate {
+		network.AdvanceClock(time.Minute)
+		return request.Certificate
+	}}})
+	require.Equal(t, true, getJSON[map[string]any](t, node.URL+"/v1/calldata?pairs=BTC-USD")["stale"])
 }
 
 func TestCalldataRefusals(t *testing.T) {

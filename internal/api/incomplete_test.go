@@ -120,6 +120,17 @@ func TestRangeOverADamagedRoundIsRefusedOrEndsBeforeIt(t *testing.T) {
 	assert.Equal(t, "no-store", partial.header.Get("Cache-Control"))
 }
 
+func TestStatusReportsADamagedRoundOnceItIsFound(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(30)
+	node := network.StartNode(t, apitest.NodeOptions{})
+	require.False(t, getJSON[schema.Status](t, node.URL+"/v1/status").HasDamagedRounds)
+
+	toggleDamage(t, node, network.Rounds[20])
+	getResponse(t, node.URL+"/v1/rounds/20").requireError(t, 503, schema.CodeUnavailable)
+	require.True(t, getJSON[schema.Status](t, node.URL+"/v1/status").HasDamagedRounds)
+}
+
 func TestDamagedHandoverMisdatesNoListing(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(0)

@@ -3,7 +3,7 @@ info:
   title: Pico oracle
   version: "1"
   description: >-
-    Certified prices from a validator or gateway. Nodes are untrusted, so verify each answer as docs/api.md describes.
+    Certified prices from a validator or gateway. Nodes are untrusted, so verify each answer as docs/reference/api.md describes.
     Prices are decimal strings, hashes and signatures lower-case hex, and times Unix milliseconds.
 paths:
   /v1/status:
@@ -68,6 +68,14 @@ paths:
       parameters: [*pathRound]
       responses:
         "200": {description: The transcript, content: {application/json: {schema: {$ref: "#/components/schemas/Transcript"}}}}
+        default: *error
+  /v1/rounds/{round}/certificate:
+    get:
+      operationId: getCertificate
+      summary: A round's certificate, which for the newest 128 rounds includes the late votes
+      parameters: [*pathRound]
+      responses:
+        "200": {description: The certificate, content: {application/json: {schema: {$ref: "#/components/schemas/Certificate"}}}}
         default: *error
   /v1/prices/{pair}:
     get:
@@ -211,7 +219,7 @@ paths:
         - *format
         - *transcripts
         - *proof
-        - {name: Accept, in: header, description: "application/vnd.pico-oracle.compact.v1 asks for compact results or a multiproof, as docs/api.md describes", schema: {type: string}}
+        - {name: Accept, in: header, description: "application/vnd.pico-oracle.compact.v1 asks for compact results or a multiproof, as docs/reference/api.md describes", schema: {type: string}}
         - {name: Last-Event-ID, in: header, description: Resume after this round; overrides from, schema: *count}
       responses:
         "200":
@@ -249,6 +257,39 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 4096, default: 4096}}
       responses:
         "200": {description: The window, content: {application/json: {schema: &historyWindow {$ref: "#/components/schemas/HistoryWindow"}}}}
+        default: *error
+  /v1/proposals:
+    get:
+      operationId: listProposals
+      summary: The 100 proposed committee changes with the most approving weight, as announced to this validator; not certified
+      responses:
+        "200":
+          description: The proposals by decreasing approving weight
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [round, total_weight, quorum_weight, proposals, proposal_count]
+                properties:
+                  round: *count
+                  total_weight: *count
+                  quorum_weight: *count
+                  proposal_count: *count
+                  proposals:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, state, expiry_round, edits, edit_count, proposers, approvers, approving_weight]
+                      properties:
+                        id: {type: string}
+                        state: {type: string, enum: [open, pending, applied, stale, expired, unverified]}
+                        expiry_round: *count
+                        edits: {type: array, items: {type: string}}
+                        edit_count: *count
+                        proposers: {type: array, items: {type: string}}
+                        approvers: {type: array, items: {type: string}}
+                        approving_weight: *count
+                        note: {type: string}
         default: *error
   /v1/restarts:
     get:
@@ -409,15 +450,16 @@ components:
         previous_timestamp_ms: *integer
         history_root: *hash
         hash: *hash
-        certificate:
-          type: object
-          required: [kind, view, signature, signers]
-          properties:
-            kind: {type: string, enum: [notarize, finalize, restart], description: The kind restart proves no result}
-            incarnation: *count
-            view: *count
-            signature: &blsSignature {$ref: "#/components/schemas/BLSSignature"}
-            signers: *bitmap
+        certificate: {$ref: "#/components/schemas/Certificate"}
+    Certificate:
+      type: object
+      required: [kind, view, signature, signers]
+      properties:
+        kind: {type: string, enum: [notarize, finalize, restart], description: The kind restart proves no result}
+        incarnation: *count
+        view: *count
+        signature: &blsSignature {$ref: "#/components/schemas/BLSSignature"}
+        signers: *bitmap
     PairResult:
       type: object
       description: Only a priced result has price, low, high and counted_weight. Only a result of format 2 has an estimate, bounds or a reason.
@@ -644,8 +686,10 @@ components:
         connections_age_ms: {type: integer, description: The time since a validator reported the connections that a gateway relays}
         unwritten_round: {type: integer, description: A certified round after latest_round that the node is still writing}
         is_writing_committee: {type: boolean, description: The write of a committee has not returned. Absent only from a release that reports no unfinished write}
+        has_damaged_rounds: {type: boolean, description: The node has found damaged stored rounds that it has not replaced yet}
         has_unreadable_rounds: {type: boolean, description: A read error at the node's start hid stored rounds after latest_round}
         fork_round: {type: integer, description: The lowest round of an unresolved fork}
+        proposal_count: {type: integer, description: The proposals that this validator lists}
         last_orphan_round: {type: integer, description: The highest certified round that this node holds and a restart has dropped from the chain}
         incarnation: {type: integer, description: The round of the newest restart}
         restart_round: {type: integer, description: The round of the restart in progress}
@@ -653,6 +697,15 @@ components:
         is_fenced: {type: boolean, description: The fence keeps this member from voting in the round in progress}
         lost_through_round: {type: integer, description: The last round in which a lost log may have held votes}
         needs_data_loss_acceptance: {type: boolean, description: This member takes no part in a restart without oracle accept-data-loss}
+        signer:
+          type: object
+          description: Present only at a validator with a separate signer
+          required: [role, is_reachable, is_active_healthy, has_standby]
+          properties:
+            role: {type: string, enum: [active, standby]}
+            is_reachable: {type: boolean, description: The signer has answered the last heartbeat}
+            is_active_healthy: {type: boolean, description: This or another node holds the signer's session and can take part in rounds}
+            has_standby: {type: boolean, description: This or another node is ready to take over}
         members:
           type: array
           items:

@@ -11,13 +11,20 @@ import (
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 )
 
 func TestResponsesMatchOpenAPI(t *testing.T) {
 	t.Parallel()
 	network := newEventfulNetwork()
-	node := network.StartNode(t, apitest.NodeOptions{})
+	var options apitest.NodeOptions
+	options.API.ListProposals = func() *schema.ProposalList {
+		return &schema.ProposalList{ProposalCount: 1, Proposals: []schema.Proposal{
+			{State: "open", Edits: []string{"add pair SOL-USD"}, Proposers: []string{}, Approvers: []string{"alice"}, Note: "note"},
+		}}
+	}
+	node := network.StartNode(t, options)
 	orphan := truncateAndRestart(t, network, node)
 	for _, evidence := range network.NewEvidence() {
 		require.NoError(t, node.Store.PutEvidence(evidence))
@@ -29,7 +36,8 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 	examples := map[string][]string{
 		"/v1/rounds/latest": {"/v1/rounds/latest", "/v1/rounds/latest?pairs=BTC-USD,T4-USD,NOPE-USD",
 			"/v1/rounds/latest?format=binary", "/v1/rounds/latest?min_round=99", "/v1/rounds/latest?proof=true"},
-		"/v1/rounds": {"/v1/rounds", "/v1/rounds?proof=true&tree_size=7&limit=2", "/v1/rounds?proof=true"},
+		"/v1/rounds":                     {"/v1/rounds", "/v1/rounds?proof=true&tree_size=7&limit=2", "/v1/rounds?proof=true"},
+		"/v1/rounds/{round}/certificate": {"/v1/rounds/2/certificate", "/v1/rounds/9999/certificate"},
 		"/v1/calldata": {"/v1/calldata?pairs=BTC-USD,T4-USD",
 			"/v1/calldata?pairs=BTC-USD&round=2&include_keys=true", "/v1/calldata?pairs=NOPE-USD"},
 		"/v1/pairs":                       {"/v1/pairs", "/v1/pairs?proof=true"},

@@ -1,4 +1,4 @@
-// Package api serves the HTTP API of validators and gateways from a store. docs/api.md describes it.
+// Package api serves the HTTP API of validators and gateways from a store. docs/reference/api.md describes it.
 package api
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/pico-markets/oracle/internal/api/dashboard"
 	"github.com/pico-markets/oracle/internal/api/httpserver"
 	"github.com/pico-markets/oracle/internal/api/telemetry"
+	"github.com/pico-markets/oracle/internal/latevotes"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/support/slotpool"
 )
@@ -29,6 +30,8 @@ type Options struct {
 	Status func() Status
 	// Describe supplies the details of /v1/status. It is called concurrently, and must not block.
 	Describe func() Description
+	// ListProposals is nil on a gateway. It is called concurrently, and must not block.
+	ListProposals func() *schema.ProposalList
 	// Now is the wall clock. The default is time.Now.
 	Now func() time.Time
 	// Registry receives the API's metrics. The default is an empty one.
@@ -41,6 +44,8 @@ type Options struct {
 	// AwaitTranscript, if not nil, is called before a transcript is served. A gateway, which gets
 	// it just after the round, blocks there briefly.
 	AwaitTranscript func(ctx context.Context, round uint64)
+	// FetchCertificate, if not nil, returns a verified certificate with the late votes. It is called once per recent round, on demand.
+	FetchCertificate func(latevotes.Request) chain.Certificate
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -54,8 +59,9 @@ type Server struct {
 	metrics       *metrics
 	publicMetrics http.Handler
 
-	rounds  *roundCache
-	history *committeeHistory
+	rounds       *roundCache
+	history      *committeeHistory
+	certificates *latevotes.Cache
 	// committeeBodies holds JSON responses.
 	committeeBodies *lru.Cache[chain.Hash, []byte]
 	// roundStats is keyed by height.
@@ -87,6 +93,9 @@ func New(options Options) (*Server, error) {
 	if options.AwaitTranscript == nil {
 		options.AwaitTranscript = func(context.Context, uint64) {}
 	}
+	if options.FetchCertificate == nil {
+		options.FetchCertificate = func(request latevotes.Request) chain.Certificate { return request.Certificate }
+	}
 	memberCount := len(options.Genesis.Committee.Members)
 	if committee, err := options.Store.Committee(options.Store.LatestHeader().NextCommitteeHash); err == nil {
 		memberCount = len(committee.Members)
@@ -102,6 +111,7 @@ func New(options Options) (*Server, error) {
 		rounds: &roundCache{
 			store: options.Store, capacity: limits.CachedRounds, recent: newLRU[uint64, *encodedRound](limits.CachedRounds),
 		},
+		certificates:    latevotes.NewCache(options.FetchCertificate),
 		committeeBodies: newLRU[chain.Hash, []byte](4),
 		roundStats:      newLRU[uint64, *roundStats](statsCapacity), roundStatsCapacity: statsCapacity,
 		workers:   httpserver.NewWorkers(limits.Workers, limits.WorkerDutyPercent),
@@ -140,6 +150,7 @@ func (s *Server) listRoutes() []route {
 		{"/v1/rounds/{round}", []string{"pairs", "format", "proof", "tree_size"}, s.serveRound},
 		{"/v1/rounds", []string{"from", "from_ms", "to_ms", "limit", "pairs", "format", "transcripts", "proof", "tree_size"}, s.serveRange},
 		{"/v1/rounds/{round}/reveals", nil, s.limitBulk(s.serveReveals)},
+		{"/v1/rounds/{round}/certificate", nil, s.serveCertificate},
 		{"/v1/prices/{pair...}", []string{"round", "time_ms", "min_round", "last_priced", "proof", "tree_size"}, s.servePrice},
 		{"/v1/rates/{pair...}", []string{"round", "time_ms", "min_round", "proof", "tree_size"}, s.serveRate},
 		{"/v1/averages/{pair...}", []string{"from_ms", "to_ms"}, s.limitBulk(s.serveAverage)},
@@ -156,6 +167,7 @@ func (s *Server) listRoutes() []route {
 		{"/v1/restarts", []string{"after"}, markUrgent(s.serveRestarts)},
 		{"/v1/orphans", []string{"after"}, s.limitBulk(s.serveOrphans)},
 		{"/v1/orphans/{hash}", nil, s.limitBulk(s.serveOrphan)},
+		{"/v1/proposals", nil, s.serveProposals},
 		{"/v1/evidence", nil, s.serveEvidence},
 		{"/v1/forks", nil, markUrgent(s.serveForks)},
 		{"/v1/openapi.json", nil, serveOpenAPI},

@@ -38,7 +38,8 @@ func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
 		return store.ErrNotPublished
 	}
 	if to-from >= limit {
-		return newBadRequestError("from=%d and to=%d span %d rounds, the limit is %d", from, to, to-from+1, limit)
+		return newBadRequestError("from=%d and to=%d span %d rounds, the limit is %d: use from=%d or later, or `oracle rewards`",
+			from, to, to-from+1, limit, to+1-limit)
 	}
 	if firstRound := s.store.FirstRound(); firstRound <= to {
 		from = max(from, firstRound)

@@ -35,6 +35,8 @@ type Status struct {
 	ClockOffset time.Duration
 	// Restarts is zero at a gateway, whose incarnation is that of its newest round.
 	Restarts schema.RestartStatus
+	// Signer is nil without a separate signer.
+	Signer *schema.SignerStatus
 }
 
 // Description holds what only the node that runs a Server knows about itself and its peers.
@@ -93,7 +95,7 @@ func (s *Server) buildStatus() (*schema.Status, error) {
 		TimeMs: nowMs, CommitteeHash: committee.Hash(), NetworkID: s.networkID, NetworkName: genesis.NetworkName,
 		GenesisTimeMs: genesis.GenesisTimeMs, PeriodMs: genesis.PeriodMs, MaxClockSkewMs: genesis.MaxClockSkewMs,
 		Role: schema.RoleGateway, Release: description.Release, ProtocolVersion: description.ProtocolVersion,
-		WaitReason: status.WaitReason, QuorumWeight: committee.QuorumWeight(),
+		WaitReason: status.WaitReason, QuorumWeight: committee.QuorumWeight(), Signer: status.Signer,
 	}
 	if description.PublicKey != (chain.MemberKey{}) {
 		body.Role = schema.RoleValidator
@@ -112,7 +114,11 @@ func (s *Server) buildStatus() (*schema.Status, error) {
 	body.IsWritingCommittee = new(s.store.IsWritingCommittee())
 	body.RestartStatus, body.LastOrphanRound = status.Restarts, s.store.GetLastOrphanRound()
 	body.Incarnation = max(body.Incarnation, latest.Incarnation)
+	if s.options.ListProposals != nil {
+		body.ProposalCount = s.options.ListProposals().ProposalCount
+	}
 	body.HasUnreadableRounds = s.store.HasUnreadableTail()
+	body.HasDamagedRounds = s.store.HasDamagedRounds()
 	if forks := s.store.Forks(); len(forks) > 0 {
 		body.ForkRound, body.Stale = forks[0].GetRound(), true
 	}

@@ -44,6 +44,11 @@ func (c *Client) GetHandovers(ctx context.Context, committeeHash chain.Hash) ([]
 	return list.Handovers, err
 }
 
+// GetCertificate returns an unverified certificate of round, with the late votes that the node can get.
+func (c *Client) GetCertificate(ctx context.Context, round uint64) (*chain.Certificate, error) {
+	return GetJSON[chain.Certificate](ctx, c, fmt.Sprintf("/v1/rounds/%d/certificate", round), 0)
+}
+
 // GetHistoryProof returns the leaf at index in the history of treeSize leaves, with its path.
 func (c *Client) GetHistoryProof(ctx context.Context, treeSize, index uint64) (*chain.HistoryProof, error) {
 	return GetJSON[chain.HistoryProof](ctx, c, fmt.Sprintf("/v1/history/%d/%d", treeSize, index), chain.MaxFrontierLength)

@@ -52,7 +52,7 @@ func newAuditCommand() *cobra.Command {
 	}
 	reader.register(command)
 	command.Flags().StringVar(&bundleFile, "bundle", "", "audit this file offline")
-	command.Flags().StringVar(&pair, "pair", "", "also list each member's reveal of this pair")
+	command.Flags().StringVar(&pair, "pair", "", "also list each member's estimate, bounds and evidence age for this pair")
 	return command
 }
 
@@ -110,26 +110,37 @@ func printReveals(table io.Writer, audit *client.Audit, pair string) error {
 	if pairIndex < 0 {
 		return fmt.Errorf("--pair %s is not listed in round %d", pair, audit.Header.Round)
 	}
-	result, reports := audit.WireRound().Results[pairIndex], map[int]chain.Price{}
+	result, reports := audit.WireRound().Results[pairIndex], map[int]chain.Report{}
 	for _, reveal := range audit.Transcript.Reveals {
-		reports[reveal.Member] = reveal.Prices[pairIndex]
+		reports[reveal.Member] = reveal.Report
 	}
-	fmt.Fprintln(table, "MEMBER\tWEIGHT\tREVEAL\tDEVIATION (BPS)")
+	fmt.Fprintln(table, "MEMBER\tWEIGHT\tREVEAL\tDEVIATION (BPS)\tLOWER BOUND\tUPPER BOUND\tEVIDENCE AGE")
 	for index, member := range audit.Committee.Members {
-		price, report, deviation := reports[index], "abstained", "-"
+		report, estimate, deviation, bounds := reports[index], "abstained", "-", "-\t-\t-"
 		switch {
 		case !audit.Header.Sealed.Has(index):
-			report = "no commit"
+			estimate = "no commit"
 		case !audit.Header.Counted.Has(index):
-			report = "withheld"
-		case price != chain.NoPrice:
-			report = price.String()
+			estimate = "withheld"
+		case report.Prices[pairIndex] != chain.NoPrice:
+			price := report.Prices[pairIndex]
+			estimate = price.String()
+			// A report of format 1 has no bounds.
+			if len(report.Bounds) > 0 {
+				bounds = formatReportedBounds(price, report.Bounds[pairIndex])
+			}
 			if median := cmp.Or(result.Price, result.Estimate); median != chain.NoPrice {
 				deviation = fmt.Sprintf("%+.2f", 1e4*(price.Float64()/median.Float64()-1))
 			}
 		}
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", member.Name, member.Weight, report, deviation)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", member.Name, member.Weight, estimate, deviation, bounds)
 	}
 	fmt.Fprintf(table, "\n%s\n\n", formatResult(getPairOutput(audit.Snapshot, pair)))
 	return nil
+}
+
+// formatReportedBounds returns the table cells of the lower bound, the upper bound and the evidence age.
+func formatReportedBounds(estimate chain.Price, bounds chain.Bounds) string {
+	return fmt.Sprintf("%s\t%s\t%s", formatBound(bounds.LowerBound(estimate).Value()), formatBound(bounds.UpperBound(estimate).Value()),
+		formatEvidenceAge(bounds.Age.Duration()))
 }

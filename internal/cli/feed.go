@@ -44,12 +44,11 @@ func newFeedCommand() *cobra.Command {
 			return errors.Join(err, view.Check())
 		},
 	}
-	check.Flags().StringVar(&homeDirectory, "home", "", "the validator's home directory")
+	registerHomeFlag(check, &homeDirectory)
 	check.Flags().BoolVar(&mustProbe, "probe", false, "read the sources directly even if the validator is running, to test edited files")
 	check.Flags().DurationVar(&timeout, "timeout", defaultFeedTimeout, "how long to wait for the quotes to be seen to change")
 	check.Flags().BoolVar(&isJSON, "json", false, "print JSON")
-	_ = check.MarkFlagRequired("home")
-	return newCommandGroup("feed", "Inspect a validator's price sources", check)
+	return newCommandGroup("feed", "Inspect and map a validator's price sources", check, newFeedDiscoverCommand())
 }
 
 func checkFeed(
@@ -62,13 +61,20 @@ func checkFeed(
 	if err != nil {
 		return doctor.SourceView{}, err
 	}
-	pairs = slices.Clone(pairs)
-	for index := range pairs {
-		if pairs[index], err = chain.NormalizePair(pairs[index]); err != nil {
-			return doctor.SourceView{}, err
-		}
+	if pairs, err = normalizeFeedPairs(pairs); err != nil {
+		return doctor.SourceView{}, err
 	}
 	return doctor.InspectSources(ctx, loaded, pairs, mustProbe, timeout)
+}
+
+func normalizeFeedPairs(arguments []string) (pairs []string, err error) {
+	pairs = slices.Clone(arguments)
+	for index := range pairs {
+		if pairs[index], err = chain.NormalizePair(pairs[index]); err != nil {
+			return nil, err
+		}
+	}
+	return pairs, nil
 }
 
 func printSourceView(output io.Writer, view doctor.SourceView) error {

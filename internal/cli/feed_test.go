@@ -44,7 +44,8 @@ func startMarketCommand(t *testing.T, config market.Config) string {
 	return strings.TrimSpace(marketURL)
 }
 
-func runFeedCheck(t *testing.T, config market.Config, arguments ...string) (string, error) {
+// createFeedHome returns the home of a validator that reads a running simulator of config.
+func createFeedHome(t *testing.T, config market.Config) string {
 	marketURL := startMarketCommand(t, config)
 	nodes := make([]devnet.NodeSpec, 4)
 	for id := range nodes {
@@ -57,11 +58,19 @@ func runFeedCheck(t *testing.T, config market.Config, arguments ...string) (stri
 		Configure:  func(id int, nodeConfig *home.Config) { nodeConfig.Feed = config.FeedConfig(marketURL, id) },
 	})
 	require.NoError(t, err)
+	return network.Manifest.Nodes[0].HomeDirectory
+}
+
+func runFeedCheck(t *testing.T, config market.Config, arguments ...string) (string, error) {
+	return runFeedCommand(t, "check", createFeedHome(t, config), arguments...)
+}
+
+func runFeedCommand(t *testing.T, name, homeDirectory string, arguments ...string) (string, error) {
 	var output bytes.Buffer
 	command := NewRootCommand()
 	command.SetOut(&output)
-	command.SetArgs(append([]string{"feed", "check", "--home", network.Manifest.Nodes[0].HomeDirectory}, arguments...))
-	err = command.ExecuteContext(t.Context())
+	command.SetArgs(append([]string{"feed", name, "--home", homeDirectory}, arguments...))
+	err := command.ExecuteContext(t.Context())
 	return output.String(), err
 }
 

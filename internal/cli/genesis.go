@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io"
 	"text/tabwriter"
 	"time"
 
@@ -45,7 +44,7 @@ func newGenesisAssembleCommand() *cobra.Command {
 			if err := jsonfile.Create(outputFile, genesis, 0o644); err != nil {
 				return err
 			}
-			return printGenesis(command.OutOrStdout(), genesis)
+			return printGenesis(command, genesis)
 		},
 	}
 	command.Flags().StringVar(&outputFile, "out", home.GenesisFileName, "the file to create")
@@ -82,7 +81,7 @@ func newGenesisVerifyCommand() *cobra.Command {
 					return fmt.Errorf("%s does not list member %q with the keys of %s", args[0], records[0].Name, recordFile)
 				}
 			}
-			return printGenesis(command.OutOrStdout(), genesis)
+			return printGenesis(command, genesis)
 		},
 	}
 	command.Flags().StringVar(&networkID, "network-id", "", "fail unless the file has this network ID")
@@ -90,8 +89,13 @@ func newGenesisVerifyCommand() *cobra.Command {
 	return command
 }
 
-func printGenesis(output io.Writer, genesis *chain.Genesis) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+func printGenesis(command *cobra.Command, genesis *chain.Genesis) error {
+	if time.Since(time.UnixMilli(genesis.GenesisTimeMs)) > client.DefaultMaxCheckpointAge {
+		fmt.Fprintf(command.ErrOrStderr(), "oracle: warning: genesis_time is %s, over %d days ago, so no network can be launched from "+
+			"this file, and a node that joins a running one needs a checkpoint\n",
+			formatSampleTime(genesis, 0), client.DefaultMaxCheckpointAge/(24*time.Hour))
+	}
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "MEMBER\tWEIGHT\tPUBLIC KEY")
 	for _, member := range genesis.Committee.Members {
 		fmt.Fprintf(table, "%s\t%d\t%s\n", member.Name, member.Weight, member.PublicKey)

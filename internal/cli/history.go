@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,34 +19,9 @@ const (
 	historyColumns       = "round,time,pair,status,price,low,high,counted_weight,estimate,lower_bound,upper_bound,evidence_age_ms,reason"
 )
 
-// roundOrTimeFlag is a round number, or else a time with its zone.
-type roundOrTimeFlag struct {
-	round decimalFlag
-	time  timeFlag
-}
-
-func (f *roundOrTimeFlag) Type() string { return "round|time" }
-
-func (f *roundOrTimeFlag) String() string {
-	return cmp.Or(f.time.String(), formatCSVCount(uint64(f.round)))
-}
-
-func (f *roundOrTimeFlag) Set(text string) error {
-	*f = roundOrTimeFlag{}
-	if strings.Trim(text, "0123456789 ") == "" {
-		return f.round.Set(text)
-	}
-	if f.time.Set(text) != nil {
-		return errors.New("expected a decimal round number, or a time with its zone such as 2027-01-08T09:30:00Z")
-	}
-	return nil
-}
-
 type historyOptions struct {
 	tableOptions
-	start, end roundOrTimeFlag
-	// from and to are inclusive round numbers.
-	from, to uint64
+	roundRange
 }
 
 func newHistoryCommand() *cobra.Command {
@@ -61,13 +34,11 @@ func newHistoryCommand() *cobra.Command {
 			"  oracle history BTC-USD ETH-USD --from 2027-01-08T09:30Z --csv --url http://127.0.0.1:8080 --genesis genesis.json",
 		Args: withUsage(cobra.MinimumNArgs(1)),
 		RunE: func(command *cobra.Command, args []string) error {
-			start, end := &options.start, &options.end
+			if err := options.checkOrder(); err != nil {
+				return err
+			}
 			switch {
-			case end.round != 0 && start.round > end.round:
-				return fmt.Errorf("--from is %s, expected at most --to, which is %s", start, end)
-			case !end.time.IsZero() && !start.time.Before(end.time.Time):
-				return fmt.Errorf("--from is %s, expected a time before --to, which is %s", start, end)
-			case options.isUnverified && (start.time.IsZero() || end.round != 0):
+			case options.isUnverified && (options.start.time.IsZero() || options.end.round != 0):
 				return errors.New("--unverified needs a time as --from, and as any --to")
 			case options.isUnverified:
 				return options.runTable(command, &reader, args, options.printUnverifiedHistory)
@@ -83,29 +54,13 @@ func newHistoryCommand() *cobra.Command {
 }
 
 // resolveRange sets the round numbers. The default start is no earlier than the history of the endpoints.
-func (o *historyOptions) resolveRange(ctx context.Context, oracle *client.Client) (err error) {
-	o.from, o.to = uint64(o.start.round), uint64(o.end.round)
-	if !o.end.time.IsZero() {
-		if o.to, _, err = oracle.FindRoundAfter(ctx, o.end.time.Time); err != nil {
-			return err
-		}
-		o.to--
-	} else if o.to == 0 {
-		if _, err := oracle.GetLatestRound(ctx); err != nil && !errors.Is(err, client.ErrStale) {
-			return err
-		}
-		o.to = max(oracle.Checkpoint().Header.Round, o.from)
-	}
-	if !o.start.time.IsZero() {
-		o.from, _, err = oracle.FindRoundAfter(ctx, o.start.time.Time)
+func (o *historyOptions) resolveRange(ctx context.Context, oracle *client.Client) error {
+	if _, err := o.resolveRounds(ctx, oracle); err != nil || o.from != 0 {
 		return err
-	}
-	if o.from != 0 {
-		return nil
 	}
 
 	o.from = max(o.to, defaultHistoryRounds) - defaultHistoryRounds + 1
-	_, err = oracle.GetPriceHistory(ctx, o.pairs[0], o.from, 1)
+	_, err := oracle.GetPriceHistory(ctx, o.pairs[0], o.from, 1)
 	if refusal, ok := errors.AsType[*schema.Error](err); ok && refusal.Code == schema.CodePruned && refusal.NextRound <= o.to {
 		o.from = max(o.from, refusal.NextRound)
 	}

@@ -61,8 +61,10 @@ func newInitCommand() *cobra.Command {
 }
 
 func registerHomeFlag(command *cobra.Command, directory *string) {
-	command.Flags().StringVar(directory, "home", "", "the node's home directory")
-	cobra.CheckErr(command.MarkFlagRequired("home"))
+	command.Flags().StringVar(directory, "home", os.Getenv("ORACLE_HOME"), "the node's home directory; $ORACLE_HOME sets the default")
+	if *directory == "" {
+		cobra.CheckErr(command.MarkFlagRequired("home"))
+	}
 	cobra.CheckErr(command.MarkFlagDirname("home"))
 }
 

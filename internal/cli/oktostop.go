@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
@@ -56,8 +57,7 @@ func newOKToStopCommand() *cobra.Command {
 				err = checkStopImpact(impact, limits)
 			}
 			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "OK to stop: by round %d, the other members have spare weight %d, and %s.\n",
-					impact.Round, impact.SpareWeight, describePairImpact(impact))
+				fmt.Fprintln(command.OutOrStdout(), "OK to stop:", describeStopImpact(impact))
 				return nil
 			}
 			if time.Now().After(deadline) || !ctxtime.Sleep(command.Context(), stopCheckInterval) {
@@ -89,6 +89,21 @@ func checkStopImpact(impact *admin.StopImpact, limits stopLimits) error {
 		return fmt.Errorf("by round %d, %s%s", impact.Round, describePairImpact(impact), suffix)
 	}
 	return nil
+}
+
+func describeStopImpact(impact *admin.StopImpact) string {
+	description := fmt.Sprintf("by round %d, the other members have spare weight %d, and %s.",
+		impact.Round, impact.SpareWeight, describePairImpact(impact))
+	switch {
+	case impact.Signer == nil:
+		return description
+	case impact.Signer.Role == schema.SignerRoleStandby:
+		return "this node is a standby, and the active node is healthy."
+	case impact.Signer.HasStandby:
+		return description + " This node is active, and a standby is ready to take over."
+	default:
+		return description + " This node is active, and no standby is ready."
+	}
 }
 
 func describePairImpact(impact *admin.StopImpact) string {

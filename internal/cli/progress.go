@@ -33,7 +33,15 @@ func isTerminal(output io.Writer) bool {
 
 // newProgressBar draws only on a terminal that does not show the rows themselves.
 func newProgressBar(command *cobra.Command) *progressBar {
-	if !isTerminal(command.ErrOrStderr()) || isTerminal(command.OutOrStdout()) {
+	if isTerminal(command.OutOrStdout()) {
+		return &progressBar{}
+	}
+	return newSummaryProgressBar(command)
+}
+
+// newSummaryProgressBar is for a command that prints nothing until its end. It draws on any terminal.
+func newSummaryProgressBar(command *cobra.Command) *progressBar {
+	if !isTerminal(command.ErrOrStderr()) {
 		return &progressBar{}
 	}
 	return &progressBar{output: command.ErrOrStderr(), start: time.Now()}

@@ -31,7 +31,8 @@ type readerFlags struct {
 // newReaderCommands returns the commands that read from nodes.
 func newReaderCommands() []*cobra.Command {
 	return []*cobra.Command{newPriceCommand(), newRateCommand(), newAverageCommand(), newHistoryCommand(), newCandlesCommand(),
-		newPairsCommand(), newWatchCommand(), newAuditCommand(), newExportCommand(), newMembersCommand(), newCheckpointCommand()}
+		newPairsCommand(), newWatchCommand(), newAuditCommand(), newExportCommand(), newMembersCommand(), newRewardsCommand(),
+		newCheckpointCommand()}
 }
 
 func (f *readerFlags) register(command *cobra.Command) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
@@ -65,12 +66,16 @@ func formatBounds(bounds client.Bounds) string {
 	if bounds == (client.Bounds{}) {
 		return ""
 	}
-	age := "unknown"
-	if bounds.EvidenceAge.IsKnown {
-		age = bounds.EvidenceAge.Duration.String()
-	}
+	age := formatEvidenceAge(bounds.EvidenceAge.Duration, bounds.EvidenceAge.IsKnown)
 	return fmt.Sprintf("  estimate %s  bounds %s to %s  evidence age %s",
 		bounds.Estimate, formatBound(bounds.LowerBound), formatBound(bounds.UpperBound), age)
+}
+
+func formatEvidenceAge(age time.Duration, isKnown bool) string {
+	if !isKnown {
+		return "unknown"
+	}
+	return age.String()
 }
 
 func formatBound(bound chain.Decimal) string {

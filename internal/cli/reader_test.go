@@ -319,6 +319,18 @@ func TestPairThatWasAddedAndRemovedIsDelistedInEveryCommand(t *testing.T) {
 	f.requireOutput(fmt.Sprintf("history T4-USD --from %d", round), client.ErrDelisted, "T4-USD delisted")
 }
 
+func TestAuditListsTheBoundsOfEachReport(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	bounds := []chain.Bounds{{Lower: 80, Upper: 10, Age: 30}, {Lower: chain.Unbounded, Age: chain.UnknownAge}, {}, {}}
+	f.network.AddRound(chaintest.Options{
+		Price:  func(int, int) chain.Price { return f.network.Rounds[7].Results[0].Price },
+		Bounds: func(member, _ int) chain.Bounds { return bounds[member] },
+	})
+	f.node.Sync(t)
+	f.requireOutput("audit 8 --pair BTC-USD", nil, "1 100 +0.00 99.206349 100.1 30s", "1 100 +0.00 none 100 unknown")
+	f.requireOutput("audit 7 --pair BTC-USD", nil, "member-4 1 withheld - - - -")
+}
+
 func TestCommandsShowBoundsAndApplyTheReadersLimits(t *testing.T) {
 	f := newReaderFixture(t, time.Now())
 	f.network.AddRound(chaintest.Options{

@@ -31,7 +31,8 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(newMarketCommand(), newFeedCommand())
 	root.AddCommand(newDevnetCommand(), newInitCommand(), newRecordCommand(), newGenesisCommand(),
 		newCommitteeCommand(), newDoctorCommand(), newVersionCommand())
-	root.AddCommand(newNodeCommand(), newGatewayCommand(), newRestoreCommand(), newAcceptDataLossCommand(), newOKToStopCommand())
+	root.AddCommand(newNodeCommand(), newSignerCommand(), newGatewayCommand())
+	root.AddCommand(newRestoreCommand(), newAcceptDataLossCommand(), newOKToStopCommand())
 	root.AddCommand(newReaderCommands()...)
 	return root
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
-// recommendedVendorCount is that of docs/sources.md. With fewer vendors, many thin pairs lack two narrow books.
+// recommendedVendorCount is that of docs/guides/sources.md. With fewer vendors, many thin pairs lack two narrow books.
 const recommendedVendorCount = 5
 
 // loadMarketConfig returns the market of the directory, or of Options.MarketFile, or else a

@@ -25,7 +25,7 @@ const (
 	MaxSmallReads = 28
 )
 
-var errOvertaken = fmt.Errorf("%w: no answer before the next endpoint's", trust.ErrUnavailable)
+var errHedgeLost = fmt.Errorf("%w: no answer before the next endpoint's", trust.ErrUnavailable)
 
 // requestErrorCodes are refusals that say nothing about the health of the endpoint.
 var requestErrorCodes = []string{
@@ -188,7 +188,7 @@ func (f *readState[T]) recordSuccess(winner *apiclient.Client) {
 			return
 		}
 		if time.Since(f.start) >= f.pool.HedgeDelay {
-			_ = f.pool.ReportFailure(e, errOvertaken)
+			_ = f.pool.ReportFailure(e, errHedgeLost)
 		} else {
 			f.pool.recordFailure(e, MinRetryDelay)
 		}

@@ -189,12 +189,14 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 // Vendor 0 is the busiest, so the other four have often not changed since its fault began.
 func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 	knownUnsafeShares := map[[2]string]float64{
-		{market.KindVendorBias, market.SpreadsReal}:      0.435,
-		{market.KindVendorOutlier, market.SpreadsNarrow}: 0.4,
-		{market.KindVendorOutlier, market.SpreadsReal}:   0.45,
+		{market.KindVendorBias, market.SpreadsReal}:      0.431,
+		{market.KindVendorOutlier, market.SpreadsNarrow}: 0.397,
+		{market.KindVendorOutlier, market.SpreadsReal}:   0.447,
 	}
+	// maxAbstentionCounts is indexed like the faults.
+	maxAbstentionCounts := map[string][]int{market.SpreadsNarrow: {394, 635}, market.SpreadsReal: {697, 720, 162, 114}}
 	var unpricedCountAtRealSpreads int
-	for _, fault := range []market.Fault{
+	for faultIndex, fault := range []market.Fault{
 		{Kind: market.KindVendorBias, BiasBps: 300},
 		{Kind: market.KindVendorOutlier, Probability: 0.5, Factor: 1.03},
 		{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFresh},
@@ -229,12 +231,11 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 					maxUnsafeShare = knownShare
 				}
 				require.Less(t, result.getUnsafeShare(), maxUnsafeShare, "%s spreads, %+v", spreads, fault)
-				maxAbstentionCount := 4 + int(maxUnsafeShare*float64(4*len(books.pairs)))
 				switch abstentionCount := result.unpricedCount + result.unsafeCount; {
 				case spreads == market.SpreadsReal:
-					feed.ExpectExcessAbstentions(t, "KE22", abstentionCount, 4, maxAbstentionCount)
+					feed.ExpectExcessAbstentions(t, "KE22", abstentionCount, 4, maxAbstentionCounts[spreads][faultIndex])
 				case fault.Kind != market.KindVendorFreeze:
-					feed.ExpectExcessAbstentions(t, "SO61", abstentionCount, 4, maxAbstentionCount)
+					feed.ExpectExcessAbstentions(t, "SO61", abstentionCount, 4, maxAbstentionCounts[spreads][faultIndex])
 				default:
 					require.LessOrEqual(t, abstentionCount, 4, "%s spreads, %+v", spreads, fault)
 				}
@@ -244,7 +245,7 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 	feed.ExpectExcessAbstentions(t, "SO280", unpricedCountAtRealSpreads, 4*4, 36)
 }
 
-// expectShareBelowFloor counts every missing firm price, also those that safetyModel excuses.
+// expectShareBelowFloor counts every missing firm price, also those that safetyModel exempts.
 func expectShareBelowFloor(t *testing.T, result *accuracy, targetShare, minShare float64) {
 	t.Helper()
 	feed.ExpectShareBelowTarget(t, "KE22", result.getPricedShare()*(1-result.getUnsafeShare()), targetShare, minShare)

@@ -57,6 +57,9 @@ func (m *symbolMapping) groupMarkets(pairs []string) map[string][]string {
 
 // hasLiteralUnit reports whether explicit reads a symbol such as 1000SATSUSDT as 1,000 SATS. The pair 1000SATS-USDT agrees with that.
 func (m *symbolMapping) hasLiteralUnit(explicit route) bool {
+	if !hasUnitPrefix(explicit.symbol, m.formatSymbol(explicit.market)) {
+		return false
+	}
 	multiplier, err := inferUnitMultiplier(explicit.symbol, explicit.market)
-	return err == nil && multiplier == explicit.unitMultiplier && hasUnitPrefix(explicit.symbol, m.formatSymbol(explicit.market))
+	return err == nil && multiplier == explicit.unitMultiplier
 }

@@ -49,8 +49,16 @@ func TestBackdatedOutliersLeaveQuietBooksPriced(t *testing.T) {
 
 func TestKnownBackdatedErrorInTheFinalPollUnpricesQuietBooks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := startScriptedTest(t, newQuietVendor(), newQuietVendor(), newBrokenReplicaVendor(97))
-		knownbug.ExpectFailure(t, "SO142", findAbstention(s.sampleUntil(2*time.Minute)))
+		const repairedAt = 2 * time.Minute
+		broken, repaired := newBrokenReplicaVendor(97), newBrokenReplicaVendor(100)
+		vendor := broken
+		vendor.getBooks = func(elapsed time.Duration) bookMap {
+			return map[bool]scriptedVendor{false: broken, true: repaired}[elapsed > repairedAt].getBooks(elapsed)
+		}
+		s := startScriptedTest(t, newQuietVendor(), newQuietVendor(), vendor)
+		knownbug.ExpectFailure(t, "SO142", findAbstention(s.sampleUntil(repairedAt)))
+		requirePrice(t, 100, s.feed.Inspect().Pairs[2].Price)
+		requirePrice(t, 100, s.sampleUntil(repairedAt+gapPeriod))
 	})
 }
 

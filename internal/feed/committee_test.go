@@ -176,8 +176,8 @@ func requirePricesAcrossARestart(t *testing.T, isFinal bool) {
 		c.unpricedCount = 0
 		abstentionCount := c.countAbstentions(t, 60)
 		t.Logf("%d of 96,000 reports were abstentions in minutes 2 to 4, and %d with unsafe pairs", abstentionCount, c.unpricedCount)
-		feed.ExpectExcessAbstentions(t, "SO280", abstentionCount, 95, 320)
-		feed.ExpectExcessAbstentions(t, "SO280", c.unpricedCount, 1999, 3300)
+		feed.ExpectExcessAbstentions(t, "SO280", abstentionCount, 95, 307)
+		feed.ExpectExcessAbstentions(t, "SO280", c.unpricedCount, 1999, 3200)
 
 		for _, saved := range c.members {
 			feed.SaveState(saved.feed, isFinal)
@@ -194,9 +194,9 @@ func requirePricesAcrossARestart(t *testing.T, isFinal bool) {
 		c.unpricedCount = 0
 		abstentionCount = c.countAbstentions(t, 5)
 		t.Logf("%d of 8,000 reports were abstentions after the restart, and %d with unsafe pairs", abstentionCount, c.unpricedCount)
-		feed.ExpectExcessAbstentions(t, "SO280", abstentionCount, 39, 85)
+		feed.ExpectExcessAbstentions(t, "SO280", abstentionCount, 39, map[bool]int{true: 83, false: 66}[isFinal])
 		feed.ExpectExcessAbstentions(t, "SO280", c.unpricedCount,
-			map[bool]int{true: 279, false: 799}[isFinal], map[bool]int{true: 500, false: 900}[isFinal])
+			map[bool]int{true: 279, false: 799}[isFinal], map[bool]int{true: 487, false: 890}[isFinal])
 	})
 }
 
@@ -225,7 +225,7 @@ func TestStreamsThatFreezeShortlyBeforeASamplePriceNothing(t *testing.T) {
 				}
 
 				require.Less(t, c.countAbstentions(t, 2), 40, "abstentions in 3,200 reports before the freeze")
-				feed.ExpectExcessAbstentions(t, "KE22", c.unpricedCount, 39, 160)
+				feed.ExpectExcessAbstentions(t, "KE22", c.unpricedCount, 39, 154)
 				c.runUntil(time.Now().Add(period))
 				for _, sampled := range c.members {
 					require.Zero(t, countPriced(feed.SampleFirmPrices(sampled.feed, c.market.Pairs())))

@@ -22,10 +22,12 @@ const (
 var sourceNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,39}$`)
 
 // Config is the [feed] table of a validator's configuration. Zero values select the defaults,
-// which docs/sources.md lists.
+// which docs/guides/sources.md lists.
 type Config struct {
 	// PolicyFile names a Policy. Keys that are set in Config override it.
 	PolicyFile string `toml:"policy_file,omitempty"`
+	// SymbolsFile names the file that Discover writes, which need not exist. ResolvePaths sets it.
+	SymbolsFile string `toml:"-"`
 	Rules
 	Sources []SourceConfig `toml:"sources,omitempty"`
 }
@@ -41,6 +43,8 @@ type SourceConfig struct {
 	// Stream names a WebSocket protocol, which replaces polling.
 	Stream string `toml:"stream,omitempty"`
 	URL    string `toml:"url,omitempty"`
+	// ListingURL is the bulk ticker from which Discover reads the symbols of a stream.
+	ListingURL string `toml:"listing_url,omitempty"`
 	ResponseFormat
 
 	Timeout          tomlfile.Duration `toml:"timeout,omitempty"`
@@ -84,8 +88,11 @@ type ResponseFormat struct {
 	ImpliedCurrency string `toml:"implied_currency,omitempty"`
 }
 
-// ResolvePaths replaces each file name in c by the result of resolve.
+// ResolvePaths replaces each file name in c by the result of resolve, and sets SymbolsFile if c has sources.
 func (c *Config) ResolvePaths(resolve func(string) string) {
+	if len(c.Sources) > 0 {
+		c.SymbolsFile = resolve(SymbolsFileName)
+	}
 	names := []*string{&c.PolicyFile}
 	for index := range c.Sources {
 		names = append(names, &c.Sources[index].APIKeyFile)
@@ -101,7 +108,7 @@ func (c *Config) ResolvePaths(resolve func(string) string) {
 func (c *Config) Validate() error {
 	sources, err := c.compileSources()
 	if err == nil && c.PolicyFile == "" {
-		_, err = compileSettings(c.Rules, sources, &Policy{})
+		_, err = compileSettings(c.Rules, sources, &Policy{}, nil)
 	}
 	return err
 }
@@ -129,6 +136,8 @@ func (c *SourceConfig) compile(previous []SourceConfig) error {
 		return fmt.Errorf("name is %.50q, expected 1 to 40 letters, digits, '.', '_' or '-'", c.Name)
 	case c.Vendor != "" && !sourceNamePattern.MatchString(c.Vendor):
 		return fmt.Errorf("vendor is %.50q, expected 1 to 40 letters, digits, '.', '_' or '-'", c.Vendor)
+	case c.ListingURL != "" && c.Stream == "":
+		return errors.New("listing_url is set, but only a stream has one")
 	case c.Timeout.Duration < 0:
 		return fmt.Errorf("timeout is %s, expected a positive duration", c.Timeout.Duration)
 	case c.MinInterval.Duration < 0:

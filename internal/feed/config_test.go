@@ -17,7 +17,7 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 		{"[feed]\nmax_unchanged = '-1s'", "feed.max_unchanged is -1s"},
 		{"[feed]\nmax_disagreement_bps = nan", "feed.max_disagreement_bps is NaN"},
 		{"[feed]\npegged_pairs = ['USDT']", `feed.pegged_pairs[0]: pair "USDT"`},
-		{"[[feed.sources]]\npreset = 'binanse'", `feed.sources[0]: preset is "binanse", expected one of [binance bitstamp kraken okx]`},
+		{"[[feed.sources]]\npreset = 'binanse'", `feed.sources[0]: preset is "binanse", expected one of [binance bitstamp gate htx kraken`},
 		{"[[feed.sources]]\nurl = 'http://127.0.0.1'", `name is ""`},
 		{"[[feed.sources]]\nname = 'a'", "url is not"},
 		{binance + binance, `feed.sources[1]: name "binance" is a duplicate`},
@@ -59,7 +59,7 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 }
 
 func TestDocumentedExamplesAreValid(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/sources.md")
+	manual, err := os.ReadFile("../../docs/guides/sources.md")
 	require.NoError(t, err)
 	examples := regexp.MustCompile("(?s)```toml\n(\\[+feed.*?)```").FindAllStringSubmatch(string(manual), -1)
 	require.NotEmpty(t, examples)

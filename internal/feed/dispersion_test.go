@@ -21,7 +21,6 @@ type dispersedCrash struct {
 	isStream bool
 }
 
-// M2 and M5.
 func TestBusyVenuesThatDisperseInACrashGiveAnEstimateWithinTheirRange(t *testing.T) {
 	for _, crash := range []dispersedCrash{
 		{market.SpreadsNarrow, 100, false}, {market.SpreadsNarrow, 300, false}, {market.SpreadsNarrow, 300, true},

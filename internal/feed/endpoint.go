@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,16 +14,17 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"github.com/pico-markets/oracle/internal/feed/stream"
 	"github.com/pico-markets/oracle/internal/support/httpclient"
 )
 
 const (
 	// A vendor's Retry-After is capped, so that one wrong header cannot disable a source for long.
-	maxRetryAfter          = time.Minute
-	maxRateLimitRetryAfter = 10 * time.Minute
-	defaultRetryAfter      = time.Second
+	maxRetryAfter     = time.Minute
+	defaultRetryAfter = time.Second
 	// cacheAgeBits limits an Age header to 194 days.
 	cacheAgeBits = 24
 )
@@ -50,15 +52,18 @@ type endpoint struct {
 	body             bytes.Buffer
 	// retryAfter is the header of the last response, which may report an error with status 200.
 	retryAfter time.Duration
-	// cacheAge is the Age header of the last response.
-	cacheAge time.Duration
+	// cacheAge is the Age header of the last response, plus snapshotInterval.
+	cacheAge, snapshotInterval time.Duration
+	// symbolsQuery is the parameter that lists the symbols, or empty. symbolsRequest is request with that list, or nil.
+	symbolsQuery   string
+	symbolsRequest atomic.Pointer[http.Request]
 }
 
 // parseEndpoint omits the URL from its errors, because an operator may have put a key in it.
 func (c *SourceConfig) parseEndpoint() (*url.URL, error) {
 	scheme := "http"
-	if c.Stream != "" {
-		scheme = "ws"
+	if vendor, isStream := stream.Describe(c.Stream); isStream {
+		scheme = vendor.GetScheme()
 	}
 	address, err := url.Parse(c.URL)
 	if err != nil || address.Scheme != scheme && address.Scheme != scheme+"s" || address.Hostname() == "" {
@@ -146,9 +151,26 @@ func newEndpoint(config *SourceConfig, transport http.RoundTripper) (*endpoint, 
 	if config.APIKeyQuery != "" || len(addedQuery) > 0 {
 		request.URL.RawQuery = query.Encode()
 	}
-	return &endpoint{
+	created := &endpoint{
 		request: request, transport: transport, timeout: config.Timeout.Duration, maxResponseBytes: config.MaxResponseBytes,
-	}, nil
+		snapshotInterval: presets[config.Preset].snapshotInterval,
+	}
+	if currencies := config.getCurrencyVendor(); currencies != nil {
+		created.symbolsQuery = currencies.symbolsQuery
+	}
+	return created, nil
+}
+
+// setSymbols selects the symbols of later requests, if the vendor takes a list. It may be called during fetchBody.
+func (e *endpoint) setSymbols(symbols []string) {
+	if e.symbolsQuery == "" {
+		return
+	}
+	request := e.request.Clone(context.Background())
+	query := request.URL.Query()
+	query.Set(e.symbolsQuery, strings.Join(symbols, ","))
+	request.URL.RawQuery = query.Encode()
+	e.symbolsRequest.Store(request)
 }
 
 // newTransport returns the transport that all polled sources share.
@@ -166,7 +188,7 @@ func (e *endpoint) fetchBody(ctx context.Context) ([]byte, *pollError) {
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
 	e.retryAfter = 0
-	response, err := e.transport.RoundTrip(e.request.WithContext(ctx))
+	response, err := e.transport.RoundTrip(cmp.Or(e.symbolsRequest.Load(), e.request).WithContext(ctx))
 	if err != nil {
 		return nil, e.classifyError(ctx, err)
 	}
@@ -175,7 +197,7 @@ func (e *endpoint) fetchBody(ctx context.Context) ([]byte, *pollError) {
 	if response.StatusCode != http.StatusOK {
 		return nil, newStatusError(response)
 	}
-	e.cacheAge = parseCacheAge(response.Header)
+	e.cacheAge = parseCacheAge(response.Header) + e.snapshotInterval
 	e.body.Reset()
 	if response.ContentLength <= e.maxResponseBytes {
 		if _, err := e.body.ReadFrom(io.LimitReader(response.Body, e.maxResponseBytes+1)); err != nil {
@@ -211,11 +233,10 @@ func (e *endpoint) classifyError(ctx context.Context, err error) *pollError {
 }
 
 func newStatusError(response *http.Response) *pollError {
-	failure := &pollError{reason: "http_status", message: fmt.Sprintf("HTTP status %d", response.StatusCode)}
-	// Binance reports a ban with status 418.
-	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusTeapot {
+	failure := &pollError{reason: "http_status", message: stream.DescribeStatus(response.StatusCode)}
+	if delay, isLimited := stream.ParseRateLimit(response); isLimited {
 		failure.reason = "rate_limited"
-		failure.retryAfter = max(httpclient.ParseRetryAfter(response.Header, maxRateLimitRetryAfter), defaultRetryAfter)
+		failure.retryAfter = max(delay, defaultRetryAfter)
 	}
 	return failure
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed/stream"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // sendThirdVendor delivers a book of X-USD from the last vendor only.
@@ -201,12 +200,7 @@ func TestNoisyVendorLeavesBooksWithFewOrdersPriced(t *testing.T) {
 }
 
 func TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend(t *testing.T) {
-	var violation error
-	if count := countAbstentionsBesideNoise(t, 1e-4, 0.03); count > 0 {
-		require.LessOrEqual(t, count, 125)
-		violation = fmt.Errorf("%d of 130 reports are abstentions", count)
-	}
-	knownbug.ExpectFailure(t, "SO83", violation)
+	ExpectExcessAbstentions(t, "SO83", countAbstentionsBesideNoise(t, 1e-4, 0.03), 0, 125)
 }
 
 // A wide book alternates between two ticks. The two quiet ones freeze, and it falls to 80.

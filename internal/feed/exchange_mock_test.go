@@ -280,7 +280,7 @@ func (s *mockSession) sendBook(symbol string, book mockBook, isSnapshot bool) {
 	}
 }
 
-// startExchangeFeed streams from exchanges with the settings of the first example of docs/sources.md.
+// startExchangeFeed streams from exchanges with the settings of the first example of docs/guides/sources.md.
 // It converts through USDT-USD at an exchange that lists a market in USDT.
 func startExchangeFeed(t *testing.T, pairs []string, exchanges ...*mockExchange) *feed.Feed {
 	config := formatPeggedPairs(pairs...)
@@ -356,4 +356,20 @@ func requireCorrectOrUnpriced(t *testing.T, expected float64, prices []float64) 
 
 func countPriced(prices []chain.Price) int {
 	return len(slices.DeleteFunc(slices.Clone(prices), func(price chain.Price) bool { return price == chain.NoPrice }))
+}
+
+// startMixedFeed adds a stream of each exchange to the polled sources.
+func startMixedFeed(t *testing.T, sources string, vendors feed.MockVendors, exchanges ...*mockExchange) *feed.Feed {
+	for _, exchange := range exchanges {
+		exchange.startedAt = time.Now()
+		vendors[exchange.protocol] = exchange.ServeHTTP
+		sources += fmt.Sprintf("[[feed.sources]]\nstream = %q\nurl = 'ws://127.0.0.1/%[1]s'\n", exchange.protocol)
+		if exchange.markets[0] == "X-USDT" {
+			sources += "convert_via = 'USDT-USD'\n"
+		}
+	}
+	f := feed.StartFeed(t, parsePeggedConfig(t, sources), feed.Options{Period: mockPeriod, Transport: markettest.NewTransport(t, vendors)})
+	f.SetPairs([]string{"X-USD", "BUSY-USD"})
+	time.Sleep(mockPushInterval / 2)
+	return f
 }

@@ -75,3 +75,31 @@ func TestWildOutlierInOnePairUnpricesBusyBooksOnlyUntilTheirNextOrders(t *testin
 		})
 	}
 }
+
+// Two busy streams freeze 1 s before the sample, and the third falls to 80 half a second later.
+func TestBooksThatFreezeJustBeforeASampleDoNotOutvoteAFall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frozenAt = 5 * time.Minute
+		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			if vendorIndex == 2 && elapsed > frozenAt {
+				return newStreamQuote(80, elapsed)
+			}
+			return newStreamQuote(100, min(elapsed, frozenAt))
+		})
+		requirePrice(t, 100, g.sampleAt(frozenAt))
+		requirePrice(t, 0, g.sampleAt(frozenAt+time.Second))
+	})
+}
+
+// Between two polls, the price falls to 90 and returns to truePrice. Two quiet books freeze at 90.
+func TestBooksThatFrozeAtATransientPriceDoNotOutvoteABusyOne(t *testing.T) {
+	for _, truePrice := range []float64{95, 100} {
+		t.Run(fmt.Sprint(truePrice), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				quiet := switchAfter(fallAt, serveEachMinute(time.Hour), serveConstant("BTC-USD", 90))
+				busy := switchAfter(fallAt, serveBitcoin(100), serveBitcoin(truePrice))
+				requireRounds(t, startBeforeFall(t, MockVendors{"a": quiet, "b": quiet, "c": busy}), "BTC-USD", 0, 0, 0)
+			})
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"fmt"
 	"net/http"
 	"sync"
 	"testing"
@@ -150,4 +151,54 @@ func requirePriceAfterTwoHalts(t *testing.T, expected float64, others ...scripte
 		halted.table.HandleWithdrawal("X-USD", stream.ReasonHalted)
 	}
 	requirePrice(t, expected, s.sampleUntil(8*time.Minute))
+}
+
+// Two quiet books freeze at 100, and the third falls to 80. Both then show errors, and return to the frozen book.
+func TestErrorsThatEndNearAFrozenBookDoNotRenewIt(t *testing.T) {
+	const frozenAt, errorsAt = 5 * time.Minute, 5*time.Minute + 20*time.Second
+	for _, errors := range [][]float64{{100.3}, {110, 100.3}, {110, 111, 112, 113, 113.1, 113.2, 113.3, 113.4, 100.3}} {
+		t.Run(fmt.Sprint(errors), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+					errorIndex := int((elapsed - errorsAt) / gapStep)
+					switch {
+					case vendorIndex == 2 && elapsed > frozenAt+10*time.Second:
+						return newStreamQuote(80, elapsed)
+					case vendorIndex < 2 && errorIndex >= 0 && errorIndex < len(errors):
+						return newStreamQuote(errors[errorIndex], frozenAt)
+					}
+					return newStreamQuote(100, min(elapsed, frozenAt).Truncate(20*time.Second))
+				})
+				requirePrice(t, 100, g.sampleAt(frozenAt))
+				requirePrice(t, 0, g.sampleAt(frozenAt+gapPeriod))
+			})
+		})
+	}
+}
+
+// Two books freeze at 100, and the third falls to 80. Both then show 100.3 once, and return with equal or smaller sizes.
+func TestSmallOutliersDoNotRenewAFrozenQuote(t *testing.T) {
+	const frozenAt, outlierAt = 5 * time.Minute, 5*time.Minute + 20*time.Second
+	for _, hasSizes := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasSizes=", hasSizes), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+					if vendorIndex == 2 {
+						return newStreamQuote(map[bool]float64{false: 100, true: 80}[elapsed > frozenAt+10*time.Second], elapsed)
+					}
+					quote := newStreamQuote(100+min(elapsed, frozenAt).Truncate(20*time.Second).Minutes()/1000, 0)
+					if elapsed == outlierAt {
+						quote = newStreamQuote(100.3, 0)
+					}
+					quote.BidSize, quote.AskSize = 0, 0
+					if hasSizes {
+						quote.BidSize = 1000 - max(frozenAt, elapsed).Truncate(10*time.Second).Seconds()
+					}
+					return quote
+				})
+				require.NotZero(t, g.sampleAt(frozenAt))
+				requirePrice(t, 0, g.sampleAt(frozenAt+gapPeriod))
+			})
+		})
+	}
 }

@@ -308,3 +308,46 @@ func TestRestartDoesNotHideALagBesideASlowClock(t *testing.T) {
 		requirePrice(t, 0, g.sampleAt(crashAt+5*time.Second))
 	})
 }
+
+// Two quiet books have their last order before a restart, after which the third vendor is down.
+func TestOnlyACrashMakesQuietBooksAwaitAnOrder(t *testing.T) {
+	for name, test := range map[string]struct {
+		// betweenStarts receives the path of the file that the first stop has saved, and a function that starts a feed.
+		betweenStarts func(t *testing.T, path string, start func() (*Feed, func()))
+		expected      float64
+	}{
+		"stop": {func(*testing.T, string, func() (*Feed, func())) {}, 100},
+		"stop, start and crash": {func(t *testing.T, path string, start func() (*Feed, func())) {
+			_, stop := start()
+			synctest.Wait()
+			saved, err := os.ReadFile(path)
+			require.NoError(t, err)
+			stop()
+			require.NoError(t, os.WriteFile(path, saved, 0o600))
+		}, 0},
+		"stop, failed save and crash": {func(t *testing.T, path string, start func() (*Feed, func())) {
+			require.NoError(t, os.Mkdir(path+".tmp", 0o700))
+			_, stop := start()
+			stop()
+		}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const stopAt = 10*time.Minute + gapPeriod
+				quiet := serveUntilLastOrder(stopAt-gapPeriod, 100*time.Second)
+				vendors := MockVendors{"a": quiet, "b": quiet, "c": switchAfter(stopAt, serveBitcoin(100), serveOutage)}
+				options := Options{Period: gapPeriod, Transport: HandlerTransport{vendors}, StateDirectory: t.TempDir()}
+				start := func() (*Feed, func()) {
+					return StartStoppableFeed(t, ParseConfig(t, FormatSources("a", "b", "c")), options)
+				}
+
+				f, stop := start()
+				requirePricedAt(t, f, stopAt)
+				stop()
+				test.betweenStarts(t, filepath.Join(options.StateDirectory, stateFileName), start)
+				f, _ = start()
+				requireRounds(t, f, "BTC-USD", test.expected)
+			})
+		})
+	}
+}

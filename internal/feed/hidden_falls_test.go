@@ -76,3 +76,13 @@ func TestFlickerAfterAFallDoesNotHideIt(t *testing.T) {
 		requirePrice(t, 0, sample)
 	})
 }
+
+// Two quiet books freeze at 100. The third shows 80 for 16 s in the middle of a period, and then omits the symbol.
+func TestMoveThatOnlyAStandbyPollSawSupersedesFrozenBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		frozen := serveBooks(map[string]bookFunction{"ETH-USD": newFrozenBook(100)})
+		moving := serveBooks(map[string]bookFunction{"ETH-USD": newBusyBook(100, 80)})
+		vendors := MockVendors{"a": frozen, "b": frozen, "c": switchAfter(booksFrozenAt+26*time.Second, moving, serveBooks(nil))}
+		requireNoPriceAfterFreeze(t, ParseConfig(t, FormatSources("a"+bookPaths, "b"+bookPaths, "c"+bookPaths)), vendors, "ETH-USD", 100)
+	})
+}

@@ -115,9 +115,10 @@ func Probe(ctx context.Context, config Config, options Options, shownPairs, othe
 	f.SetPairs(slices.Concat(shownPairs, otherPairs))
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, cancel := context.WithCancel(ctx)
+	// The feed outlives ctx, because a stream that ends withdraws its quotes.
+	runContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	running.Go(func() { f.Run(ctx) })
+	running.Go(func() { f.Run(runContext) })
 	interval := min(maxProbeInterval, options.Period)
 	for {
 		f.ExpectSample(time.Now().Add(interval))

@@ -66,7 +66,7 @@ func TestEarlierOutlierOfTheRightVendorLetsNoHaltedBooksWin(t *testing.T) {
 }
 
 // The third vendor has had outliers of 1%, or is a last trade that bounces by 60 bps. The others freeze, and it falls to 80.
-func TestSmallEarlierErrorsExcuseNoLargeMove(t *testing.T) {
+func TestSmallEarlierErrorsExemptNoLargeMove(t *testing.T) {
 	for _, earlierPrices := range [][2]float64{{100, 101}, {99.7, 100.3}, {101, 102}} {
 		t.Run(fmt.Sprint(earlierPrices), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -87,7 +87,7 @@ func TestSmallEarlierErrorsExcuseNoLargeMove(t *testing.T) {
 }
 
 // The third vendor has had outliers of 1 to 24% upward. The others freeze, and it falls to 81.
-func TestUnequalOutliersExcuseNoFall(t *testing.T) {
+func TestUnequalOutliersExemptNoFall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		outliers := map[time.Duration]float64{2 * time.Minute: 101, 3 * time.Minute: 101, 200 * time.Second: 102, 4 * time.Minute: 124}
 		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {

@@ -30,6 +30,8 @@ type symbolMapping struct {
 	isIncluded, isExcluded map[string]bool
 	// explicitRoutes also has the pairs that the source must not price, because they state what a symbol means.
 	explicitRoutes map[string]route
+	// isDiscovered has the pairs whose route or exclusion is from the symbols file.
+	isDiscovered map[string]bool
 }
 
 // newSymbolMapping takes a policy whose Symbols has normalized keys.

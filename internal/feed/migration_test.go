@@ -36,7 +36,7 @@ func requireMigration(t *testing.T, path string) {
 				return newStreamQuote(100, elapsed)
 			})
 			if hasHistory {
-				require.NoError(t, replaceFile(g.stateDirectory+"/"+stateFileName, saved))
+				require.NoError(t, os.WriteFile(g.stateDirectory+"/"+stateFileName, saved, 0o600))
 				g.startFeed()
 			}
 			requirePrice(t, expected, g.sampleAt(4*time.Minute))

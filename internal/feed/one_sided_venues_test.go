@@ -11,9 +11,9 @@ import (
 	"github.com/pico-markets/oracle/chain"
 )
 
-// sampleBesideDispersedPairs returns the firm price of X-USD, whose five books are offsetsBps from 100. In the other pairs, the
+// sampleBesideDispersedPairs returns the report of X-USD, whose five books are offsetsBps from 100. In the other pairs, the
 // vendors are dispersionBps apart.
-func sampleBesideDispersedPairs(t *testing.T, dispersionBps float64, offsetsBps [5][2]float64) (price chain.Price) {
+func sampleBesideDispersedPairs(t *testing.T, dispersionBps float64, offsetsBps [5][2]float64) (status PairStatus) {
 	synctest.Test(t, func(t *testing.T) {
 		var vendors []scriptedVendor
 		for index, offsets := range offsetsBps {
@@ -22,9 +22,11 @@ func sampleBesideDispersedPairs(t *testing.T, dispersionBps float64, offsetsBps 
 				return books.addBusyBooks("", newBook(100+dispersionBps*float64(index-2)/400, 2, elapsed))
 			}})
 		}
-		price = startScriptedTest(t, vendors...).sampleUntil(time.Minute)
+		s := startScriptedTest(t, vendors...)
+		s.sampleUntil(time.Minute)
+		status = s.feed.Inspect().Pairs[0]
 	})
-	return price
+	return status
 }
 
 // SO281. The true price is 100, and every venue is below it.
@@ -34,14 +36,24 @@ func TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice(t *testing.T) {
 		{{-61, -59}, {-66, -64}, {-71, -69}, {-76, -74}, {-81, -79}},
 	} {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
-			require.Equal(t, chain.NoPrice, sampleBesideDispersedPairs(t, 300, offsetsBps))
-			require.NotEqual(t, chain.NoPrice, sampleBesideDispersedPairs(t, 0, offsetsBps), "without a dispersion in other pairs")
+			require.Equal(t, chain.NoPrice, sampleBesideDispersedPairs(t, 300, offsetsBps).Price)
+			require.NotEqual(t, chain.NoPrice, sampleBesideDispersedPairs(t, 0, offsetsBps).Price, "without a dispersion in other pairs")
 		})
 	}
 }
 
+// SO541. The true price is 100. All books overlap below it, but only because most are wide.
+func TestWideBooksThatOverlapOnOneSideOfADispersedMarketGiveWideBounds(t *testing.T) {
+	status := sampleBesideDispersedPairs(t, 300, [5][2]float64{{-117, -109}, {-182, -94}, {-235, -51}, {-113, -24}, {-145, 41}})
+	requireStatusBounds(t, status, 205, 100)
+
+	status = sampleBesideDispersedPairs(t, 300, [5][2]float64{{-84, -76}, {-150, -70}, {-160, -20}, {-90, -20}, {-100, -10}})
+	require.Equal(t, chain.NoPrice, status.Price)
+	requireStatusBounds(t, status, 160, 99.9)
+}
+
 func TestAgreeingBooksStayFirmBesideDispersedPairs(t *testing.T) {
-	price := sampleBesideDispersedPairs(t, 300, [5][2]float64{{-2, -1}, {-1, 0}, {-1, 1}, {0, 1}, {1, 2}})
+	price := sampleBesideDispersedPairs(t, 300, [5][2]float64{{-2, -1}, {-1, 0}, {-1, 1}, {0, 1}, {1, 2}}).Price
 	require.InEpsilon(t, 100, price.Float64(), 1e-4)
 }
 

@@ -102,6 +102,10 @@ func TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, "SO61", violation)
 	})
+	synctest.Test(t, func(t *testing.T) {
+		prices, _ := sampleOnset(t, period, period+onsetLead, createBias)
+		require.Equal(t, len(prices), countPriced(prices), "firm prices in the next round")
+	})
 }
 
 func TestFlappingVendorAddsAtMostOnePollPerSecond(t *testing.T) {

@@ -27,7 +27,7 @@ func serveTether(price float64) http.HandlerFunc {
 	return serveMoving(map[string]float64{"BTC-USDT": price})
 }
 
-// M1. The second vendor of the rate fails after two rounds, and the case begins after four.
+// The second vendor of the rate fails after two rounds, and the case begins after four.
 func TestOneVendorContinuesARateOnlyNearTheLastAgreement(t *testing.T) {
 	const period = 30 * time.Second
 	for name, test := range map[string]struct {
@@ -36,7 +36,7 @@ func TestOneVendorContinuesARateOnlyNearTheLastAgreement(t *testing.T) {
 	}{
 		"small move":                      {serveDirect(100.2, 1.002), serveTether(100), 100.2},
 		"crash":                           {serveDirect(80, 1), serveTether(80), 0},
-		"consistent lie of the vendor":    {serveDirect(101, 1.01), serveTether(100), 0},
+		"consistent error of the vendor":  {serveDirect(101, 1.01), serveTether(100), 0},
 		"stuck rate, right direct quote":  {serveDirect(100, 1), serveTether(111), 0},
 		"depeg that one vendor only sees": {serveDirect(100, 0.9), serveTether(111.1), 0},
 	} {
@@ -82,7 +82,7 @@ func TestThreeVendorsOfARateSurviveAStartDuringAnyOutage(t *testing.T) {
 	}
 }
 
-// M3: an operator trusts the only vendor of a rate, and that vendor is wrong.
+// An operator trusts the only vendor of a rate, and that vendor is wrong.
 func TestTrustedRateDoesNotOutvoteADirectQuote(t *testing.T) {
 	for rate, expected := range map[float64]float64{1: 100, 0.5: 0} {
 		runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
@@ -107,7 +107,7 @@ func TestVendorDoesNotAddItsInfluenceOnARateToThatOnAPair(t *testing.T) {
 	})
 }
 
-// W10: USDT falls to 0.90 while its rate is frozen at both vendors. A quiet rate stays live for minutes.
+// USDT falls to 0.90 while its rate is frozen at both vendors. A quiet rate stays live for minutes.
 func TestFrozenRateDoesNotOutvoteDirectQuotes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const period, freezeAt = 30 * time.Second, 10 * time.Minute
@@ -124,7 +124,6 @@ func TestFrozenRateDoesNotOutvoteDirectQuotes(t *testing.T) {
 	})
 }
 
-// M4.
 func TestSlowVendorIsNotFrozen(t *testing.T) {
 	for _, period := range TestPeriods {
 		for _, latency := range []time.Duration{300, 350, 900, 1600, 4500} {
@@ -143,7 +142,6 @@ func TestSlowVendorIsNotFrozen(t *testing.T) {
 	}
 }
 
-// M4.
 func TestOneSlowResponseLeavesLaterRoundsPriced(t *testing.T) {
 	for _, stall := range []time.Duration{1500 * time.Millisecond, 4800 * time.Millisecond} {
 		runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
@@ -160,7 +158,7 @@ func TestOneSlowResponseLeavesLaterRoundsPriced(t *testing.T) {
 	}
 }
 
-// M6. The price changes twice a second, so two polls in quick succession show no change.
+// The price changes twice a second, so two polls in quick succession show no change.
 func TestFirstSampleAfterAnOutageIsPriced(t *testing.T) {
 	const period, outage, sampleAt = 2500 * time.Millisecond, 6 * time.Second, 25 * time.Second
 	for phase := time.Duration(0); phase < 500*time.Millisecond; phase += 100 * time.Millisecond {

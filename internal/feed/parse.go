@@ -62,7 +62,7 @@ func (f *ResponseFormat) parseEntries(entries []entry, body []byte) ([]entry, *p
 	}
 	entries = parser.entries
 
-	switch isError := f.isErrorBody(root, entries); {
+	switch isError := f.isErrorBody(root, parser.getEnvelope(text), entries); {
 	case isError && rateLimitPattern.MatchString(text[:min(len(text), maxErrorBytes)]):
 		return nil, &pollError{reason: "rate_limited", message: "response reports a rate limit", retryAfter: defaultRetryAfter}
 	case isError:
@@ -80,14 +80,15 @@ func (f *ResponseFormat) parseEntries(entries []entry, body []byte) ([]entry, *p
 
 // isErrorBody recognizes an error that arrives with status 200. The keys error and code count only
 // in a response without quotes, because vendors also use them for warnings and for success.
-func (f *ResponseFormat) isErrorBody(root gjson.Result, entries []entry) bool {
+// envelope is root, or a copy without the entries.
+func (f *ResponseFormat) isErrorBody(root, envelope gjson.Result, entries []entry) bool {
 	if f.ErrorPath != "" && hasContent(root.Get(f.ErrorPath)) {
 		return true
 	}
 	if !root.IsObject() {
 		return false
 	}
-	if strings.EqualFold(root.Get("status").Str, "error") || root.Get("success").Type == gjson.False {
+	if strings.EqualFold(envelope.Get("status").Str, "error") || envelope.Get("success").Type == gjson.False {
 		return true
 	}
 	hasQuotes := slices.ContainsFunc(entries, func(parsed entry) bool {
@@ -120,6 +121,8 @@ type entryParser struct {
 	// timestamp is the value of timestampText, which consecutive entries often share.
 	timestampText string
 	timestamp     time.Time
+	// fromEntries and afterEntries are suffixes of the response, if the entries are in one member of its root.
+	fromEntries, afterEntries string
 }
 
 func (f *ResponseFormat) newEntryParser(root gjson.Result, entries []entry) *entryParser {
@@ -132,6 +135,14 @@ func (f *ResponseFormat) newEntryParser(root gjson.Result, entries []entry) *ent
 }
 
 func (p *entryParser) getFieldText(index int) string { return getText(p.fields[index].value) }
+
+// getEnvelope returns the scanned response, if possible without its entries. gjson would read those to find that a key is absent.
+func (p *entryParser) getEnvelope(response string) gjson.Result {
+	if p.fromEntries == "" {
+		return gjson.Parse(response)
+	}
+	return gjson.Parse(response[:len(response)-len(p.fromEntries)] + "null" + p.afterEntries)
+}
 
 // scanResponse measures the value at the start of text, and appends the entries at QuotesPath.
 func (p *entryParser) scanResponse(text string) int {
@@ -146,7 +157,11 @@ func (p *entryParser) scanResponse(text string) int {
 				return measureValue(text)
 			}
 			isFound = true
-			return p.scanEntries(text)
+			length := p.scanEntries(text)
+			if first := getByte(text, 0); first == '{' || first == '[' {
+				p.fromEntries, p.afterEntries = text, text[length:]
+			}
+			return length
 		})
 	}
 

@@ -123,16 +123,23 @@ func FuzzScanAgreesWithGJSON(f *testing.F) {
 }
 
 func FuzzSelectorAgreesWithGJSON(f *testing.F) {
-	for _, text := range []string{`{"a":1,"b":["x","y"],"c":{"d":2}}`, `{"b":[1],"a":"\u0041","a":2}`, `[1,[2,3]]`, `5`, `{"":1}`} {
-		f.Add(text)
+	texts := []string{`{"a":1,"b":["x","y"],"c":{"d":2}}`, `{"a":"","b":7,"c":{"e":2}}`, `{"a":1,"b":["x","y"]}`, `{"a": 1}`, `{"a":1}`,
+		`{"a":01}`, `{"a":}`, `{"a":1,}`, `{}`, `{"b":[1],"a":"\u0041","a":2}`, `[1,[2,3]]`, `5`, `{"":1}`,
+		`{"b":1,"a":["x","y"],"c":{"d":2}}`, `{"aa":1}`, `{"a":12}`, `{"a":"1,\"b\":[2]"}`, `{"a":{"a":1,"b":[2]}}`, `{"\u0061":3}`}
+	for _, previous := range texts {
+		for _, text := range texts {
+			f.Add(previous, text)
+		}
 	}
 	paths := []string{"a", "b.0", "b.1", "c.d", "0", "1.1", "b.#", "c.*", "missing"}
-	f.Fuzz(func(t *testing.T, text string) {
-		if !gjson.Valid(text) {
-			t.Skip("parseEntries refuses invalid JSON")
-		}
+	f.Fuzz(func(t *testing.T, previous, text string) {
 		s := newSelector(paths)
-		text = strings.TrimSpace(text)
+		s.selectFields(previous)
+		text = strings.Trim(text, " \t\r\n")
+		if !gjson.Valid(text) {
+			require.Equal(t, measureValue(text), s.selectFields(text))
+			return
+		}
 		require.Equal(t, len(text), s.selectFields(text))
 		for _, selected := range s.fields {
 			// gjson.Get skips to the first bracket, even within a string.

@@ -31,6 +31,10 @@ func (f *Feed) claimPoll(polled *source) (now time.Time, delay time.Duration) {
 	defer f.mutex.Unlock()
 	now = time.Now()
 	f.detectSuspension(now)
+	if f.isPollUseless(polled, now) {
+		polled.dueAt = now.Add(closedPollInterval)
+		return now, closedPollInterval
+	}
 	polled.dueAt, polled.isStandbyPoll = f.schedule.planPoll(&polled.history, now)
 	if polled.history.startedAt.Before(f.resumedAt) {
 		polled.dueAt = f.schedule.findEarliestPoll(&polled.history)

@@ -12,7 +12,10 @@ import (
 	"github.com/pico-markets/oracle/internal/feed/stream"
 )
 
-const defaultSymbolFormat = "{BASE}-{QUOTE}"
+const (
+	defaultSymbolFormat = "{BASE}-{QUOTE}"
+	accountPlaceholder  = "ACCOUNT_ID"
+)
 
 type preset struct {
 	url string
@@ -20,9 +23,12 @@ type preset struct {
 	query       map[string]string
 	minInterval time.Duration
 	format      ResponseFormat
+	// snapshotInterval is the stated time for which the vendor serves one snapshot. It adds to the age of every quote.
+	snapshotInterval time.Duration
+	currencies       *currencyVendor
 }
 
-// presets read each exchange's bulk ticker. PricePath serves a URL that returns only last trades.
+// presets read each vendor's bulk ticker. PricePath serves a URL that returns only last trades.
 var presets = map[string]preset{
 	"binance": {
 		url: "https://api.binance.com/api/v3/ticker/bookTicker",
@@ -42,6 +48,76 @@ var presets = map[string]preset{
 			SymbolPath: "pair", PricePath: "last", BidPath: "bid", AskPath: "ask", ActivityPaths: []string{"volume"},
 			TimestampPath: "timestamp", SymbolFormat: "{BASE}/{QUOTE}",
 		},
+	},
+	"gate": {
+		url:         "https://api.gateio.ws/api/v4/spot/tickers",
+		minInterval: 250 * time.Millisecond,
+		// Gate's staff state a cache time of 10 to 20 s for the list of all markets (journal/review-vendors-and-codings.md).
+		snapshotInterval: 20 * time.Second,
+		// The list of all markets has neither timestamps nor sizes, so the volume of 24 hours shows activity.
+		format: ResponseFormat{
+			SymbolPath: "currency_pair", BidPath: "highest_bid", AskPath: "lowest_ask", ActivityPaths: []string{"base_volume"},
+			SymbolFormat: "{BASE}_{QUOTE}",
+		},
+	},
+	"htx": {
+		url:         "https://api.huobi.pro/market/tickers",
+		minInterval: 250 * time.Millisecond,
+		// ts is the time of the response. It can show that a response is old, and never that a book is new.
+		format: ResponseFormat{
+			QuotesPath: "data", SymbolPath: "symbol", BidPath: "bid", AskPath: "ask", ActivityPaths: []string{"bidSize", "askSize"},
+			ResponseTimestampPath: "ts", SymbolFormat: "{base}{quote}",
+		},
+	},
+	"kucoin": {
+		url:         "https://api.kucoin.com/api/v1/market/allTickers",
+		minInterval: 2 * time.Second,
+		// KuCoin does not say whether time is that of the snapshot or of the response, so it counts as the later one.
+		snapshotInterval: 2 * time.Second,
+		format: ResponseFormat{
+			QuotesPath: "data.ticker", SymbolPath: "symbol", BidPath: "buy", AskPath: "sell",
+			ActivityPaths: []string{"bestBidSize", "bestAskSize"}, ResponseTimestampPath: "data.time",
+		},
+	},
+	"mexc": {
+		url:         "https://api.mexc.com/api/v3/ticker/bookTicker",
+		minInterval: 250 * time.Millisecond,
+		format: ResponseFormat{
+			SymbolPath: "symbol", BidPath: "bidPrice", AskPath: "askPrice", ActivityPaths: []string{"bidQty", "askQty"},
+			SymbolFormat: "{BASE}{QUOTE}",
+		},
+	},
+	"massive": {
+		url:         "https://api.massive.com/v2/snapshot/locale/global/markets/forex/tickers",
+		minInterval: time.Second,
+		// lastQuote.t is the time of the quote. updated also advances with the entry's bars.
+		format: ResponseFormat{
+			QuotesPath: "tickers", SymbolPath: "ticker", BidPath: "lastQuote.b", AskPath: "lastQuote.a", TimestampPath: "lastQuote.t",
+			SymbolFormat: "C:{BASE}{QUOTE}",
+		},
+		currencies: &currencyVendor{keyPrefix: "Bearer ", symbolsQuery: "tickers", session: "Sun 17:00-Fri 17:00"},
+	},
+	"oanda": {
+		url:         "https://api-fxtrade.oanda.com/v3/accounts/" + accountPlaceholder + "/pricing",
+		minInterval: 250 * time.Millisecond,
+		// An entry's time is when its price was created. Its liquidity is a tier of the account, which shows no order.
+		format: ResponseFormat{
+			QuotesPath: "prices.#(tradeable==true)#", SymbolPath: "instrument", BidPath: "bids.0.price", AskPath: "asks.0.price",
+			TimestampPath: "time", SymbolFormat: "{BASE}_{QUOTE}",
+		},
+		currencies: &currencyVendor{
+			keyPrefix: "Bearer ", symbolsQuery: "instruments", session: "Sun 17:00-Fri 17:00", instrumentsPath: "instruments",
+		},
+	},
+	"tiingo": {
+		url:         "https://api.tiingo.com/tiingo/fx/top",
+		minInterval: time.Second,
+		// quoteTimestamp is the entry's last refresh, which need not be a change.
+		format: ResponseFormat{
+			SymbolPath: "ticker", BidPath: "bidPrice", AskPath: "askPrice", ActivityPaths: []string{"bidSize", "askSize"},
+			TimestampPath: "quoteTimestamp", SymbolFormat: "{base}{quote}",
+		},
+		currencies: &currencyVendor{keyPrefix: "Token ", symbolsQuery: "tickers", session: "Sun 20:00-Fri 17:00"},
 	},
 	"kraken": {
 		url: "https://api.kraken.com/0/public/Ticker",
@@ -90,9 +166,13 @@ func (c *SourceConfig) applyDefaults() error {
 	}
 	if c.ResponseTimestampPath == "" && c.TimestampPath == "" {
 		c.TimestampPath = defaults.format.TimestampPath
+		c.ResponseTimestampPath = defaults.format.ResponseTimestampPath
 		c.hasDefaultTimestampPath = true
 	}
 	c.SymbolFormat = cmp.Or(c.SymbolFormat, defaults.format.SymbolFormat, defaultSymbolFormat)
+	if defaults.currencies != nil {
+		return c.applyCurrencyDefaults(defaults.currencies)
+	}
 	return nil
 }
 
@@ -103,6 +183,7 @@ func (c *SourceConfig) applyStreamDefaults() error {
 	}
 	permitted := SourceConfig{
 		Name: c.Name, Vendor: c.Vendor, Stream: c.Stream, URL: c.URL, MaxResponseBytes: c.MaxResponseBytes, SourcePolicy: c.SourcePolicy,
+		ListingURL: c.ListingURL,
 	}
 	if !reflect.DeepEqual(*c, permitted) {
 		return errors.New("stream is set, which excludes preset, timeout, min_interval, symbol_format, the paths and API keys")

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const (
@@ -129,12 +127,7 @@ func TestNoisyVendorOfARateLeavesDirectBooksPriced(t *testing.T) {
 }
 
 func TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks(t *testing.T) {
-	var violation error
-	if count := countAbstentionsBesideANoisyRate(t, newFrozenBook(1)); count > 0 {
-		require.LessOrEqual(t, count, 9)
-		violation = fmt.Errorf("%d of 15 reports are abstentions", count)
-	}
-	knownbug.ExpectFailure(t, "SO92", violation)
+	ExpectExcessAbstentions(t, "SO92", countAbstentionsBesideANoisyRate(t, newFrozenBook(1)), 0, 9)
 }
 
 // Two of three vendors freeze the rate, and two of three freeze the converted books. The others fall by 38 bps each.

@@ -202,3 +202,40 @@ func TestWideningOfARateCancelsNoFall(t *testing.T) {
 		requireFallUnprices(t, getPrice, func(time.Duration) float64 { return 1 }, wide, wide)
 	})
 }
+
+// The books of the rate are 30 bps wide, and a converted vendor turns 60 bps wrong 4 s before the sample.
+func TestWrongConvertedVendorWidensQuietBooksOnlyByItsError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rate := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"USDT-USD": newBook(1, 30, elapsed)} })
+		getRate := func(elapsed time.Duration) float64 { return interpolate(1, 0.994, 116*time.Second, 1, elapsed) }
+		wrong := newConvertedVendor(func(time.Duration) float64 { return 100 }, getRate)
+		s := startScriptedTest(t, rate, rate, wrong, newQuietVendor(), newQuietVendor())
+		s.sampleUntil(2 * time.Minute)
+		requireBounds(t, s.feed, 100, 80)
+	})
+}
+
+// The rate falls by 15 bps a second, with books that are 300 bps wide. X is constant in USD.
+func TestKnownDepegOfAWideRateWidensQuietDirectBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getRate := func(elapsed time.Duration) float64 {
+			return interpolate(1, 0.85, time.Minute, 100*time.Second, elapsed)
+		}
+		rate := newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"USDT-USD": newBook(getRate(elapsed), 300, elapsed)}
+		})
+		converted := newConvertedVendor(func(time.Duration) float64 { return 100 }, getRate)
+		startScriptedTest(t, rate, rate, converted, newQuietVendor(), newQuietVendor()).expectOnlyBounds("SO137", 2*time.Minute, 275)
+	})
+}
+
+func TestRateContinuesAfterTheFailureOfItsWideBook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		newRateVendor := func(spreadBps float64) scriptedVendor {
+			return newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"USDT-USD": newBook(1, spreadBps, elapsed)} })
+		}
+		converted := newConvertedVendor(func(time.Duration) float64 { return 100 }, func(time.Duration) float64 { return 1 })
+		s := startScriptedTest(t, newRateVendor(2), failAfter(35*time.Second, newRateVendor(86)), converted, converted)
+		requirePrice(t, 100, s.sampleUntil(2*time.Minute))
+	})
+}

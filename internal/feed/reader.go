@@ -38,7 +38,12 @@ func (f *Feed) getWindow(current *source) time.Duration {
 // getGrace requires f.mutex. A slow vendor is polled early and once per round, so its change is dated a period and up to
 // three latencies ago.
 func (f *Feed) getGrace(current *source) time.Duration {
-	return f.getWindow(current) + 3*current.history.latency
+	grace := f.getWindow(current)
+	if current.client == nil {
+		// A short period has no standby polls. An early sample then precedes its round's only poll, so the change is two periods old.
+		grace = max(grace, min(f.schedule.period, backupLead)*7/5)
+	}
+	return grace + 3*current.history.latency
 }
 
 // newSourceReader requires f.mutex and the mutex of the source's table.

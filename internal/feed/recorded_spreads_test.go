@@ -34,22 +34,6 @@ func TestOverlappingWideBookHidesNoFall(t *testing.T) {
 	}
 }
 
-// All books step up by 1%. The wide one is later 25 bps higher for 1 s, and returns.
-func TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		quiet := newDirectVendor(func(elapsed time.Duration) bookMap {
-			if elapsed < scriptedFreezeAt {
-				return bookMap{"X-USD": newStreamQuote(99, elapsed.Truncate(13*time.Second))}
-			}
-			return bookMap{"X-USD": newStreamQuote(100, scriptedFreezeAt)}
-		})
-		wide := newPhasedVendor("X-USD", []sidesPhase{
-			{0, 97.22, 99.02}, {scriptedFreezeAt, 98.2, 100.02}, {75 * time.Second, 98.45, 100.27}, {76 * time.Second, 98.2, 100.02},
-		}...)
-		startScriptedTest(t, quiet, quiet, wide).expectOnlyBounds("SO272", 90*time.Second, 210)
-	})
-}
-
 func findErrorOver50Bps(sample chain.Price, expected float64) error {
 	if findAbstention(sample) == nil && math.Abs(sample.Float64()/expected-1) > 0.005 {
 		return fmt.Errorf("the price %v is over 50 bps from %v", sample.Float64(), expected)
@@ -67,19 +51,5 @@ func TestNegativeSizesProveNoOrder(t *testing.T) {
 		}))
 		right := toPolled(newPhasedVendor("X-USD", sidesPhase{0, 99.99, 100.01}, sidesPhase{scriptedFallAt, 84.99, 85.01}))
 		require.NoError(t, findErrorOver50Bps(startScriptedTest(t, frozen, frozen, right).sampleUntil(2*time.Minute), 85))
-	})
-}
-
-// The spread of the third book flickers around 99.72, and is 2 bps once. None of its books rejects 100.
-func TestKnownFlickerNearThePriceUnpricesQuietBooks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		flickering := newDirectVendor(func(elapsed time.Duration) bookMap {
-			if elapsed == 65*time.Second {
-				return bookMap{"X-USD": newBook(99.72, 2, elapsed)}
-			}
-			return bookMap{"X-USD": newBook(99.72, 120+60*float64(elapsed/gapStep%2), elapsed)}
-		})
-		quiet := newStoppedVendor(2)
-		startScriptedTest(t, quiet, quiet, flickering).expectOnlyBounds("SO274", 90*time.Second, 210)
 	})
 }

@@ -129,7 +129,7 @@ func (a *accuracy) getPricedShare() float64 {
 	return float64(len(a.errorsBps)) / float64(len(a.errorsBps)+a.unpricedCount)
 }
 
-// getUnsafeShare lets a test bound the abstentions that its model excuses.
+// getUnsafeShare lets a test bound the abstentions that its model exempts.
 func (a *accuracy) getUnsafeShare() float64 {
 	return float64(a.unsafeCount) / float64(len(a.errorsBps)+a.unpricedCount+a.unsafeCount)
 }
@@ -230,7 +230,7 @@ func TestReplayOfTheFXRecording(t *testing.T) {
 				t.Logf("%s: open: %s; last price %s after the last tick of Friday", t.Name(), &open, pricedAfterClose.Round(time.Second))
 				require.GreaterOrEqual(t, open.getPricedShare(), 0.999)
 				require.Less(t, open.getUnsafeShare(), 0.006)
-				expectShareBelowFloor(t, &open, 0.999, 0.993)
+				expectShareBelowFloor(t, &open, 0.999, 0.9935)
 				require.LessOrEqual(t, open.getErrorBps(1), 2.0)
 				require.LessOrEqual(t, pricedAfterClose,
 					map[bool]time.Duration{true: time.Minute, false: 4 * time.Minute}[test.policy != ""])
@@ -394,8 +394,8 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 		rates                                           [3]string
 		minPricedShare, maxUnsafeShare, minOverallShare float64
 	}{
-		"three markets": {[3]string{"", "USDT-USD", "USDC-USD"}, 0.999, 0.06, 0.989},
-		"only USDC":     {[3]string{"USDC-USD", "USDC-USD", "USDC-USD"}, 0.95, 0.47, 0.77},
+		"three markets": {[3]string{"", "USDT-USD", "USDC-USD"}, 0.999, 0.046, 0.989},
+		"only USDC":     {[3]string{"USDC-USD", "USDC-USD", "USDC-USD"}, 0.95, 0.353, 0.77},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -416,7 +416,7 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 				require.Less(t, result.pairs[1].getUnsafeShare(), 0.19)
 				require.Less(t, result.depegged.getUnsafeShare(), 0.08)
 				require.Greater(t, result.depegged.getPricedShare(), 0.97)
-				expectShareBelowFloor(t, &result.pairs[0], test.minOverallShare, 1-test.maxUnsafeShare)
+				expectShareBelowFloor(t, &result.pairs[0], test.minOverallShare, 0.998-test.maxUnsafeShare)
 				expectShareBelowFloor(t, &result.pairs[1], 0.86, 0.81)
 				expectShareBelowFloor(t, &result.depegged, 0.97, 0.92)
 			})

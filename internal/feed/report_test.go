@@ -66,3 +66,22 @@ func TestBusyWideBooksDoNotDateTheBoundsOfQuietNarrowOnes(t *testing.T) {
 		require.InDelta(t, 7500, *s.feed.Inspect().Pairs[0].EvidenceAgeMs, 500)
 	})
 }
+
+func TestInspectionCountsTheFailuresThatEachPairSurvives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const converted = "\nconvert_via = 'USDT-USD'"
+		config := ParseConfig(t,
+			"[feed.pairs.USDT-USD]\nmin_sources = 1\n"+FormatSources("a"+converted, "b"+converted, "c"+converted, "rate"))
+		tether := serveMoving(map[string]float64{"BTC-USDT": 100, "ETH-BTC": 0.04})
+		f := StartMockFeed(t, time.Second, config, MockVendors{
+			"a": tether, "b": tether, "c": tether, "rate": serveMoving(map[string]float64{"USDT-USD": 1, "ETH-BTC": 0.04}),
+		})
+		f.SetPairs([]string{"BTC-USD", "ETH-BTC"})
+		// The second pair is pending, so it is shown although it is not sampled.
+		SampleNextRound(f, "BTC-USD")
+		inspection := f.Inspect()
+		require.Equal(t, []any{0, []string{"rate"}}, []any{inspection.Pairs[0].SurvivedFailures, inspection.Pairs[0].DependsOn})
+		require.Equal(t, 2, inspection.Pairs[1].SurvivedFailures)
+		require.Contains(t, inspection.Warnings[1], "convert_via USDT-USD depends on rate")
+	})
+}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
 )
 
 func TestSampleCombinesLiveSources(t *testing.T) {
@@ -152,4 +154,34 @@ func TestOutlierAtAFirstStartIsIgnoredAfterNineBooks(t *testing.T) {
 		vendors := MockVendors{"a": serveBitcoin(1e9), "b": serveBitcoin(100), "c": serveBitcoin(100.5)}
 		requireRounds(t, StartMockFeed(t, 2*time.Second, Config{}, vendors), "BTC-USD", 0, 0, 100.25, 100.25)
 	})
+}
+
+func TestBidAndAskGiveTheMidpointWithinTheSpreadLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		keys               string
+		bid, ask, expected float64
+	}{
+		"narrow":           {"", 620.9, 622.9, 621.9},
+		"wide":             {"", 620.9, 692.9, 656.9},
+		"wide, permitted":  {"max_spread_bps = 1200", 620.9, 692.9, 656.9},
+		"wide, excluded":   {"max_spread_bps = 1000", 620.9, 692.9, 0},
+		"slightly crossed": {"", 621, 620.8, 620.9},
+		"far crossed":      {"", 692.9, 620.9, 0},
+		"empty side":       {"", 620.9, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				config := ParseConfig(t, FormatSources("a\nbid_path = 'b'\nask_path = 'a'\nactivity_paths = ['size']\n"+test.keys))
+				f := StartMockFeed(t, time.Second, config, MockVendors{"a": serveQuotes(func() map[string]any {
+					return map[string]any{"X-USD": map[string]any{"b": test.bid, "a": test.ask, "size": time.Now().UnixMilli()}}
+				})})
+				for range 2 {
+					report := SampleNextReport(f, "X-USD")
+					requirePrice(t, test.expected, report.Prices[0])
+					isFirm := test.expected != 0 && test.ask/test.bid < 1.01
+					require.Equal(t, isFirm, ListFirmPrices(report)[0] != chain.NoPrice)
+				}
+			})
+		})
+	}
 }

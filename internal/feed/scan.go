@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -75,7 +77,7 @@ func measureString(text string) int {
 		return 0
 	}
 	hasEscape := false
-	for position := 1; position < len(text); position++ {
+	for position := skipPlainCharacters(text, 1); position < len(text); position++ {
 		switch character := text[position]; {
 		case character > '"' && character != '\\':
 		case character == '\\':
@@ -91,6 +93,20 @@ func measureString(text string) int {
 		}
 	}
 	return 0
+}
+
+// skipPlainCharacters advances 8 bytes at a time, at most to the first quote, backslash or control character.
+// A loop over bytes would mispredict the end of every string.
+func skipPlainCharacters(text string, position int) int {
+	const ones = 0x0101010101010101
+	for ; position+8 <= len(text); position += 8 {
+		word := binary.LittleEndian.Uint64([]byte(text[position : position+8]))
+		// A subtraction sets the high bit of each ASCII byte that is below its operand. Only later bytes can be false matches.
+		if found := ((word - ones*('"'+1)) | ((word ^ ones*'\\') - ones)) &^ word & (ones << 7); found != 0 {
+			return position + bits.TrailingZeros64(found)/8
+		}
+	}
+	return position
 }
 
 func measureNumber(text string) int {

@@ -21,7 +21,7 @@ const (
 //   - the final poll, timed to complete just before the sample.
 //
 // A confirming poll precedes the final one if a response since the previous poll's start had many steps.
-// While a sample is overdue, none has been announced or the source fails, polls repeat at the idle interval.
+// While a sample is overdue or was early, none has been announced or the source fails, polls repeat at the idle interval.
 type schedule struct {
 	period time.Duration
 	// window is the time for which a change is recent. It is under one period.
@@ -29,6 +29,7 @@ type schedule struct {
 	sampledAt  time.Time
 	expectedAt time.Time
 	// isOverdue is true from the replacement of an estimate that passed without a sample until the next sample.
+	// It is also true after an early sample: while late rounds catch up, each would postpone the planned polls again.
 	isOverdue bool
 	// steppedAt is the end of the last poll that showed many steps. Only a poll that starts later can date an order after them.
 	steppedAt time.Time
@@ -73,8 +74,8 @@ func (s *schedule) getMaxAge(history *pollHistory) time.Duration {
 
 // recordSample keeps an estimate that was already made for the following sample.
 func (s *schedule) recordSample(now time.Time) {
+	s.isOverdue = now.Sub(s.sampledAt) < s.period*3/4
 	s.sampledAt = now
-	s.isOverdue = false
 	if s.expectedAt.Sub(now) <= s.getBaseLead() {
 		s.expectedAt = now.Add(s.period)
 	}

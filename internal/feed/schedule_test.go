@@ -2,6 +2,8 @@ package feed
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"testing"
@@ -49,7 +51,7 @@ func TestUnannouncedAndMovedSamplesArePriced(t *testing.T) {
 		for step := 1; step < 60; step++ {
 			f.ExpectSample(time.Now().Add(period))
 			interval := period * time.Duration(step) / 11
-			// An early pulse gives 300 ms of notice, and a late one none.
+			// An early tick quorum gives 300 ms of notice, and a late one none.
 			if notice := min(interval, 300*time.Millisecond); interval < period {
 				time.Sleep(interval - notice)
 				f.ExpectSample(time.Now().Add(notice))
@@ -61,6 +63,46 @@ func TestUnannouncedAndMovedSamplesArePriced(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Late rounds catch up at a fraction of the period, and each one announces the next a whole period ahead.
+func TestRunOfEarlySamplesIsPriced(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+		for _, interval := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 550 * time.Millisecond} {
+			f := StartMockFeed(t, period, Config{}, MockVendors{"a": addLatency(5*time.Millisecond, serveBitcoin(100))})
+			SampleNextRound(f)
+			SampleNextRound(f)
+			for range 10 * time.Second / interval {
+				f.ExpectSample(time.Now().Add(period))
+				time.Sleep(interval)
+				requirePrice(t, 100, SampleFirmPrices(f, []string{"BTC-USD"})[0])
+			}
+		}
+	})
+}
+
+// Rounds that queue and catch up are sampled at irregular intervals, often before the only poll of their period.
+func TestIrregularSamplesOfABusyQuoteArePriced(t *testing.T) {
+	// The jitter of serveBitcoin can repeat a recent value, which is no change.
+	serveRising := serveQuotes(func() map[string]any {
+		return map[string]any{"BTC-USD": 100 + float64(time.Now().UnixMilli()%1e6)*1e-6}
+	})
+	for _, latencyMs := range []time.Duration{5, 60, 150, 300} {
+		for _, meanIntervalMs := range []int{500, 700, 1000} {
+			synctest.Test(t, func(t *testing.T) {
+				random := rand.New(rand.NewPCG(1, 2))
+				f := StartMockFeed(t, time.Second, Config{}, MockVendors{"a": addLatency(latencyMs*time.Millisecond, serveRising)})
+				SampleNextRound(f)
+				SampleNextRound(f)
+				for index := range 300 {
+					f.ExpectSample(time.Now().Add(time.Duration(900+random.IntN(100)) * time.Millisecond))
+					time.Sleep(time.Duration(meanIntervalMs/2+random.IntN(meanIntervalMs)) * time.Millisecond)
+					require.NotZero(t, SampleFirmPrices(f, []string{"BTC-USD"})[0], "sample %d, latency %d ms, mean interval %d ms",
+						index, latencyMs, meanIntervalMs)
+				}
+			})
+		}
+	}
 }
 
 // A node that is still busy with the previous round announces the next sample before it takes the current one.
@@ -202,4 +244,43 @@ func TestSampleAfterAProcessPauseHasCurrentPrices(t *testing.T) {
 		require.LessOrEqual(t, time.Since(resumedAt), maxRefreshWait)
 		requirePrice(t, 50, SampleFirmPrices(f, []string{"BTC-USD"})[0])
 	})
+}
+
+func TestBackupPollReplacesAFailedFinalPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const period = 30 * time.Second
+		f := StartMockFeed(t, period, Config{}, MockVendors{"a": func(writer http.ResponseWriter, request *http.Request) {
+			if isFinalPoll() {
+				writer.WriteHeader(http.StatusBadGateway)
+			} else {
+				serveBitcoin(100)(writer, request)
+			}
+		}})
+		requireRounds(t, f, "BTC-USD", 100, 100, 100)
+		require.Equal(t, "HTTP status 502", f.Inspect().Sources[0].Error)
+	})
+}
+
+func TestBackoffIsBoundedAndShown(t *testing.T) {
+	for status, limit := range map[int]time.Duration{
+		http.StatusServiceUnavailable: maxRetryAfter, http.StatusTooManyRequests: 10 * time.Minute,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const period = 10 * time.Second
+			f := StartMockFeed(t, period, Config{},
+				MockVendors{"a": switchAfter(time.Second, func(writer http.ResponseWriter, _ *http.Request) {
+					writer.Header().Set("Retry-After", "86400")
+					writer.WriteHeader(status)
+				}, serveBitcoin(100))})
+			requireRounds(t, f, "BTC-USD", 0)
+			expected := SourceStatus{
+				Name: "a", State: StateFailed, Error: fmt.Sprint("HTTP status ", status), RetryInMs: (limit - period).Milliseconds(),
+			}
+			require.Equal(t, []SourceStatus{expected}, f.Inspect().Sources)
+			for range limit/period - 1 {
+				requireRounds(t, f, "BTC-USD", 0)
+			}
+			requireRounds(t, f, "BTC-USD", 100)
+		})
+	}
 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -148,4 +149,16 @@ func sendBooks(handler stream.Handler, books bookMap) {
 		handler.HandleQuote(book)
 	}
 	handler.HandleHeartbeat(time.Now())
+}
+
+// newQuietVendor has an order for X at 100 every 10 s, and the last one 7 s before each sample.
+func newQuietVendor() scriptedVendor {
+	return newTrackingVendor(newConstantPath(100), getQuietOrderTime)
+}
+
+func findAbstention(price chain.Price) error {
+	if price == chain.NoPrice {
+		return errors.New("the report is an abstention")
+	}
+	return nil
 }

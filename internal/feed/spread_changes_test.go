@@ -235,3 +235,30 @@ func TestNarrowWrongRateCausesNoDispersion(t *testing.T) {
 		requirePrice(t, 0, s.sampleUntil(time.Minute))
 	})
 }
+
+// The true price is 100, at the ask of two wide books. The third vendor quotes a narrow book near their bid.
+func TestNarrowBookAtTheEdgeOfWideOnesMovesNoPriceBy50Bps(t *testing.T) {
+	for wideBid, expected := range map[float64]float64{99.6: 99.65, 99.2: 0, 98.8: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+				quote := newStreamQuote(wideBid+0.05, elapsed)
+				if vendorIndex < 2 {
+					quote.Bid, quote.Ask = wideBid, 100
+				}
+				return quote
+			})
+			requirePrice(t, expected, g.sampleAt(gapPeriod))
+		})
+	}
+}
+
+// The price falls by 30%, and one vendor quotes 50 to 150 throughout.
+func TestBookThatContainsACrashDoesNotDisputeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		narrow := newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"X-USD": newStreamQuote(interpolate(100, 70, scriptedFallAt, 1, elapsed), elapsed)}
+		})
+		wide := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newBook(100, 10_000, elapsed)} })
+		requirePrice(t, 70, startScriptedTest(t, narrow, narrow, wide).sampleUntil(2*time.Minute))
+	})
+}

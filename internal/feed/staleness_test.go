@@ -79,7 +79,7 @@ func TestFrozenQuoteIsNotRevivedByAnInterruption(t *testing.T) {
 	}
 }
 
-// W10: a restart makes every quote constant since its first observation.
+// A restart makes every quote constant since its first observation.
 func TestPeggedPairNeedsEvidenceLikeAnyOther(t *testing.T) {
 	frozen := serveConstant("USDC-USD", 0.99998)
 	for name, third := range map[string]http.HandlerFunc{
@@ -227,4 +227,42 @@ func TestThinVenuesDoNotOutvoteAMoveThatTheyHaveNotSeen(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOneTradeDoesNotOutvoteQuietVenues(t *testing.T) {
+	for name, test := range map[string]struct {
+		settings   string
+		quietAfter int
+	}{
+		"quiet from the start": {"", 0},
+		"quiet after trading":  {"", 3},
+		"min_sources of 1":     {"[feed]\nmin_sources = 1\n", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+				delay, trading := period*time.Duration(test.quietAfter), serveMoving(map[string]float64{"UMEE-USD": 1.05, "OTHER-USD": 5})
+				quiet := switchAfter(delay, trading, serveConstant("UMEE-USD", 1.05))
+				f := StartMockFeed(t, period, ParseConfig(t, test.settings+FormatSources("a", "b", "c")), MockVendors{
+					"a": quiet, "b": quiet, "c": switchAfter(delay, trading, serveMoving(map[string]float64{"UMEE-USD": 105})),
+				})
+				for range 15 {
+					if price := SampleNextRound(f, "UMEE-USD")[0]; price != chain.NoPrice {
+						requirePrice(t, 1.05, price)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestLongMaxUnchangedDoesNotHideAFreeze(t *testing.T) {
+	for expected, otherVendors := range map[float64][]string{80: {"c", "slow"}, 0: {"slow"}} {
+		runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+			frozen := switchAfter(5*period, serveBitcoin(100), serveText(`{"BTC-USD": 100}`))
+			falling := switchAfter(5*period, serveBitcoin(100), serveBitcoin(80))
+			config := ParseConfig(t, "[feed]\nmax_unchanged = '1h'\n"+FormatSources("a", "b")+FormatSources(otherVendors...))
+			f := StartMockFeed(t, period, config, MockVendors{"a": frozen, "b": frozen, "c": falling, "slow": falling})
+			requireRounds(t, f, "BTC-USD", 100, 100, 100, 100, 100, expected, expected)
+		})
+	}
 }

@@ -3,10 +3,13 @@ package feed
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -205,6 +208,29 @@ func TestHistoryIsSavedWhileRoundsLeaveNoPause(t *testing.T) {
 			require.NoError(t, os.Remove(r.getPath()))
 		}
 	})
+}
+
+// In CO316 all validators saved in the same round, which then began a backlog.
+func TestValidatorsThatStartTogetherSaveInDifferentRounds(t *testing.T) {
+	const validatorCount = 30
+	saveCounts := map[time.Duration]int{}
+	for index := range validatorCount {
+		synctest.Test(t, func(t *testing.T) {
+			options := Options{Period: time.Second, StateDirectory: t.TempDir(), StateOwner: fmt.Sprint("validator ", index),
+				Transport: HandlerTransport{serveBitcoin(100)}}
+			f := StartFeed(t, Config{Sources: []SourceConfig{newMockSource("a"), newMockSource("b")}}, options)
+			for range minSaveInterval/time.Second + 1 {
+				SampleNextRound(f, "BTC-USD")
+				f.RecordPublication(time.Now())
+				if _, err := os.Stat(filepath.Join(options.StateDirectory, stateFileName)); err == nil {
+					saveCounts[time.Since(virtualStart)]++
+					return
+				}
+			}
+			require.Fail(t, "the history was not saved within minSaveInterval")
+		})
+	}
+	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(saveCounts))), validatorCount/4, "saves by time: %v", saveCounts)
 }
 
 func TestHistoryIsSavedDuringAHalt(t *testing.T) {

@@ -91,7 +91,7 @@ func TestFailedStreamIsShownAndOutvoted(t *testing.T) {
 			registry := prometheus.NewRegistry()
 			test := startStreamTest(t, registry, market.Fault{Kind: market.KindVendorOutage, Vendors: []int{2}, Mode: mode})
 			pricedCount := test.requirePricedRounds(t, 4, 2)
-			feed.ExpectExcessAbstentions(t, "KE22", len(test.pairs)-pricedCount, 0, 2)
+			feed.ExpectExcessAbstentions(t, "KE22", len(test.pairs)-pricedCount, 0, 1)
 			inspection := test.feed.Inspect()
 			require.Len(t, inspection.ListFailedSources(), 1, mode)
 			require.Equal(t, []string{"vendor-2"}, []string{inspection.ListFailedSources()[0].Name}, mode)

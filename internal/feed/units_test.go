@@ -66,7 +66,27 @@ func TestSymbolThatSpellsTwoMarketsPricesOnlyAStatedOne(t *testing.T) {
 			prices := SampleNextRound(f, "ARB-USD", "AR-BUSD")
 			requirePrice(t, 0, prices[0])
 			requirePrice(t, expected, prices[1])
-			require.Contains(t, f.Inspect().Warnings[0], `"ARBUSD" spells AR-BUSD and ARB-USD`)
+			require.Contains(t, listMappingWarnings(f)[0], `"ARBUSD" spells AR-BUSD and ARB-USD`)
 		})
 	}
+}
+
+func TestUnitMultiplierDividesTheQuote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := StartMockFeed(t, time.Second, ParseConfig(t, FormatSources(`a
+			symbol_format = "{BASE}{QUOTE}"
+			symbols.SATS-USDT = { symbol = "1000satsUSDT" }
+			symbols.PEPE-USDT = { symbol = "1000PEPEUSDT", market = "PEPE-USDT" }
+			symbols.BABY-USDT = { symbol = "1MBABYUSDT" }
+			symbols.USD-JPY = { symbol = "yen", market = "JPY-USD", invert = true, unit_multiplier = 100 }`)),
+			MockVendors{
+				"a": serveMoving(map[string]float64{
+					"1000SATSUSDT": 0.2, "1000PEPEUSDT": 0.01, "1MBABYUSDT": 3, "yen": 0.625, "1INCHUSDT": 0.4,
+				}),
+			})
+		prices := SampleNextRound(f, "SATS-USDT", "PEPE-USDT", "BABY-USDT", "USD-JPY", "1INCH-USDT")
+		for index, expected := range []float64{2e-4, 1e-5, 3e-6, 160, 0.4} {
+			requirePrice(t, expected, prices[index])
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 	"github.com/pico-markets/oracle/internal/feed/stream"
 )
 
@@ -162,4 +163,47 @@ func TestCancellationWithTheLastTimestampShowsNoDelay(t *testing.T) {
 			requirePrice(t, expected, startScriptedTest(t, busy, thin).sampleUntil(time.Minute))
 		})
 	}
+}
+
+// Vendor a holds 100 and is active. The quote of b froze before the start.
+func TestQuoteWithoutANewOrderIsNoSecondVendor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := StartMockFeed(t, gapPeriod, Config{}, MockVendors{"a": serveBitcoin(100), "b": serveConstant("BTC-USD", 100)})
+		requireRounds(t, f, "BTC-USD", 0, 0, 0)
+	})
+}
+
+// Vendor a holds 100 and is active. Vendor b has an order every 200 s until lastOrderAt.
+func TestQuietQuoteIsNoSecondVendorAfterFourMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lastOrderAt = 20 * time.Minute
+		f := StartMockFeed(t, gapPeriod, Config{},
+			MockVendors{"a": serveBitcoin(100), "b": serveUntilLastOrder(lastOrderAt, 200*time.Second)})
+		requirePricedAt(t, f, lastOrderAt+time.Minute)
+		sampleUntil(f, lastOrderAt+4*time.Minute)
+		requireRounds(t, f, "BTC-USD", 0, 0, 0)
+	})
+}
+
+// The quote of b may have frozen before the start.
+func TestQuietQuoteWithoutATradeIsNoSecondVendor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := ParseConfig(t, "[feed]\nmax_unchanged = '100s'\n"+FormatSources("a", "b"))
+		f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": serveBitcoin(100), "b": serveConstant("BTC-USD", 100.2)})
+		requireRounds(t, f, "BTC-USD", 0, 0, 0)
+		require.Equal(t, []State{StateLive, liveness.StateQuiet}, listStates(f))
+		requireRounds(t, f, "BTC-USD", 0)
+	})
+}
+
+func TestQuoteWithoutAnOrderIsQuietUntilMaxUnchanged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := ParseConfig(t, "[feed]\nmax_unchanged = '100s'\n"+FormatSources("a", "b", "c"))
+		f := StartMockFeed(t, 30*time.Second, config,
+			MockVendors{"a": serveBitcoin(100), "b": serveConstant("BTC-USD", 100.2), "c": serveBitcoin(100.2)})
+		requireRounds(t, f, "BTC-USD", 100.1, 100.1, 100.1)
+		require.Equal(t, []State{StateLive, liveness.StateQuiet, StateLive}, listStates(f))
+		requireRounds(t, f, "BTC-USD", 100.1)
+		require.Equal(t, liveness.StateUnchanged, listStates(f)[1])
+	})
 }

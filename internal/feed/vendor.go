@@ -12,6 +12,9 @@ import (
 	"golang.org/x/net/publicsuffix"
 )
 
+// formerVendorNames has the vendors that serve one API under two domains.
+var formerVendorNames = map[string]string{"gate": "gateio", "htx": "huobi", "massive": "polygon"}
+
 // identifyVendor returns "binance" for api.binance.com and data-api.binance.vision. An IP address or
 // an unqualified host is usually a proxy or a simulator with one path per vendor. The result may then
 // hold a secret part of the path, so it is never displayed.
@@ -67,7 +70,7 @@ func (c *SourceConfig) hasVendorName(name string) bool {
 // includesVendor also holds if the vendor of other is any domain with the label that is the default of c.
 func (c *SourceConfig) includesVendor(other *SourceConfig) bool {
 	_, label := findDomain(other.Vendor)
-	return c.hasVendorName(other.Vendor) || c.hasDefaultVendor && c.Vendor == label
+	return c.hasVendorName(other.Vendor) || formerVendorNames[c.Vendor] == other.Vendor || c.hasDefaultVendor && c.Vendor == label
 }
 
 // listVendorSources returns the sorted indexes of the sources that share the vote of sources[index], also through a third one.

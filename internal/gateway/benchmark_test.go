@@ -16,12 +16,15 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
-var catchUpLength = flag.Int("catch-up-rounds", 4000, "number of rounds in BenchmarkCatchUp; signing one takes 15 ms of CPU")
+var (
+	catchUpLength    = flag.Int("catch-up-rounds", 4000, "number of rounds in BenchmarkCatchUp; signing one takes 15 ms of CPU")
+	catchUpPairCount = flag.Int("catch-up-pairs", 400, "number of pairs in BenchmarkCatchUp")
+)
 
 // BenchmarkCatchUp times an empty gateway from its start until it serves the newest round as
 // fresh, and until it serves all. The upstreams run in the same process, so their work is included.
 func BenchmarkCatchUp(b *testing.B) {
-	network := apitest.NewNetwork(120, 400, time.Now())
+	network := apitest.NewNetwork(120, *catchUpPairCount, time.Now())
 	for _, round := range network.ExtendWithoutTranscripts(*catchUpLength) {
 		network.Rounds[round.Header.Round] = round
 		network.AdvanceClock(network.Genesis.Period())
@@ -64,7 +67,7 @@ func BenchmarkTipLatency(b *testing.B) {
 	network := apitest.NewNetwork(120, 400, time.Now())
 	first := network.AddRound(chaintest.Options{})
 	validator := network.StartNode(b, apitest.NodeOptions{})
-	gateway := newGateway(b, network, startPausedUpstream(b), startLyingUpstream(b, first), validator.URL)
+	gateway := newGateway(b, network, startPausedUpstream(b), startFaultyUpstream(b, first), validator.URL)
 	gateway.options.Logger = slog.New(slog.DiscardHandler)
 	gateway.start().waitForTip()
 	subscription := gateway.newClient("").Subscribe(b.Context(), 2)

@@ -144,8 +144,8 @@ func startPausedUpstream(t testing.TB) string {
 	return startServer(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 }
 
-// startLyingUpstream claims a distant round, and answers all else with round and another price.
-func startLyingUpstream(t testing.TB, round *chain.Round) string {
+// startFaultyUpstream claims a distant round, and answers all else with round and another price.
+func startFaultyUpstream(t testing.TB, round *chain.Round) string {
 	forged, err := chain.DecodeRound(round.Encode())
 	require.NoError(t, err)
 	forged.Results[0].Estimate++

@@ -62,7 +62,7 @@ func TestClaimedForkWithoutACertificateRaisesNoAlarm(t *testing.T) {
 	network, isAsked := newNetwork(3), make(chan struct{}, 100)
 	forged := *newBranch(network).AddRound(chaintest.Options{Round: 3})
 	forged.Certificate = network.Rounds[3].Certificate
-	lying := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+	faulty := startServer(t, func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/v1/status":
 			fmt.Fprintf(w, `{"state":"active","latest_round":3,"fork_round":3,"network_id":%q}`, forged.Header.NetworkID)
@@ -75,7 +75,7 @@ func TestClaimedForkWithoutACertificateRaisesNoAlarm(t *testing.T) {
 			_, _ = w.Write(schema.AppendFrame(nil, schema.FrameRound, forged.Encode()))
 		}
 	})
-	gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL, lying).start()
+	gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL, faulty).start()
 	gateway.waitForTip()
 	// Evidence is the last request of an inspection, and the second one from now began after the tip was stored.
 	for range len(isAsked) + 2 {

@@ -23,6 +23,7 @@ import (
 	"github.com/pico-markets/oracle/internal/api/telemetry"
 	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/latevotes"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
@@ -128,6 +129,7 @@ func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler fu
 	server, err := api.New(api.Options{
 		Genesis: g.genesis, Store: g.store, Status: g.getStatus, Describe: g.describeNode, AwaitTranscript: g.awaitTranscript,
 		Now: g.now, Registry: registry, IsRegistryPublic: true, Limits: config.NewAPILimits(), Logger: g.logger,
+		FetchCertificate: func(request latevotes.Request) chain.Certificate { return g.fetchCertificate(ctx, request) },
 	})
 	if err != nil {
 		return err

@@ -86,7 +86,7 @@ func TestPausedLyingAndStoppedUpstreamsAreBypassed(t *testing.T) {
 	next := network.AddRound(chaintest.Options{})
 	// Round 4 is not due yet, so round 3 is current.
 	network.AdvanceClock(-time.Millisecond)
-	gateway := newGateway(t, network, startLyingUpstream(t, next), startPausedUpstream(t), first.URL, second.URL).start()
+	gateway := newGateway(t, network, startFaultyUpstream(t, next), startPausedUpstream(t), first.URL, second.URL).start()
 	gateway.waitForResponse("/v1/rounds/latest", http.StatusOK, `"stale":false`)
 	gateway.waitForResponse("/metrics", http.StatusOK, `oracle_gateway_upstream_errors_total{reason="unverifiable",upstream="0"}`)
 	gateway.waitForResponse("/v1/rounds/4", http.StatusNotFound, "not_published")
@@ -234,10 +234,10 @@ func TestCollectsOnlyValidEvidence(t *testing.T) {
 		}
 		return evidence
 	}
-	lying, honest := network.StartNode(t, apitest.NodeOptions{}), network.StartNode(t, apitest.NodeOptions{})
-	require.NoError(t, lying.Store.PutEvidence(newEvidence(0, 1)))
+	faulty, honest := network.StartNode(t, apitest.NodeOptions{}), network.StartNode(t, apitest.NodeOptions{})
+	require.NoError(t, faulty.Store.PutEvidence(newEvidence(0, 1)))
 	require.NoError(t, honest.Store.PutEvidence(newEvidence(1, 1)))
-	gateway := newGateway(t, network, lying.URL, honest.URL).start()
+	gateway := newGateway(t, network, faulty.URL, honest.URL).start()
 	gateway.waitForResponse("/v1/evidence", http.StatusOK, `"member_index":1`)
 	stored, err := gateway.newClient("").GetEvidence(t.Context())
 	require.NoError(t, err)

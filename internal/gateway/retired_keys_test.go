@@ -149,7 +149,7 @@ func TestRetiredKeysCannotForgeAPastRoundOfACatchUp(t *testing.T) {
 func TestForgedHandoverRaisesTheAlarmInsteadOfStallingACatchUp(t *testing.T) {
 	t.Parallel()
 	genuine, forged := newForgedBranch(retiredKeyForgeries["handover to other keys"])
-	lying := forged.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+	faulty := forged.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != "/v1/handovers" {
 				w.WriteHeader(http.StatusServiceUnavailable)
@@ -158,7 +158,7 @@ func TestForgedHandoverRaisesTheAlarmInsteadOfStallingACatchUp(t *testing.T) {
 			next.ServeHTTP(w, r)
 		})
 	}})
-	gateway := newGateway(t, genuine, lying.URL, genuine.StartNode(t, apitest.NodeOptions{}).URL).start()
+	gateway := newGateway(t, genuine, faulty.URL, genuine.StartNode(t, apitest.NodeOptions{}).URL).start()
 	gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
 }
 
@@ -199,7 +199,7 @@ func TestForgedRestartCertificateRaisesTheAlarm(t *testing.T) {
 		}))
 	}})
 	release := sync.OnceFunc(func() { close(isReleased) })
-	lying := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+	faulty := startServer(t, func(w http.ResponseWriter, r *http.Request) {
 		switch from := r.URL.Query().Get("from"); {
 		case from == "3":
 			release()
@@ -208,7 +208,7 @@ func TestForgedRestartCertificateRaisesTheAlarm(t *testing.T) {
 				schema.FrameRound, base.Encode()))
 		}
 	})
-	gateway := newGateway(t, genuine, lying, honest.URL).start()
+	gateway := newGateway(t, genuine, faulty, honest.URL).start()
 	for range 3 {
 		<-inspections
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -11,9 +12,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/apiclient"
 	"github.com/pico-markets/oracle/internal/historysync"
+	"github.com/pico-markets/oracle/internal/latevotes"
 	"github.com/pico-markets/oracle/internal/support/httpclient"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
@@ -73,6 +76,15 @@ func (g *gateway) listSources() (sources []historysync.Source) {
 
 func (g *gateway) findUpstream(source historysync.Source) *upstream {
 	return g.upstreams[slices.IndexFunc(g.upstreams, func(u *upstream) bool { return source == u || source == u.HTTPSource })]
+}
+
+// fetchCertificate asks the reachable upstreams for late votes. A failure says nothing about their health.
+func (g *gateway) fetchCertificate(ctx context.Context, request latevotes.Request) chain.Certificate {
+	reachable := slices.DeleteFunc(slices.Clone(g.upstreams), func(u *upstream) bool { return u.isUnreachable.Load() })
+	return latevotes.Fetch(ctx, request, latevotes.GatewayTimeout, reachable,
+		func(ctx context.Context, u *upstream) (*chain.Certificate, error) {
+			return u.GetCertificate(ctx, request.Header.Round)
+		})
 }
 
 // reportFetchError reports a failed request for history. An upstream may lack old data, so that is no failure.

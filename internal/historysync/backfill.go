@@ -158,6 +158,8 @@ func (s *Syncer) fetchHandoverTo(ctx context.Context, source Source, next *chain
 func (s *Syncer) BackfillRounds(ctx context.Context) error {
 	// A gap that is listed again after its page was stored has the error ErrWriteIneffective.
 	failures := map[store.Gap]error{}
+	var pages prefetcher
+	defer pages.cancelFetch()
 	for ctx.Err() == nil {
 		gaps := s.listRequiredGaps()
 		maps.DeleteFunc(failures, func(gap store.Gap, _ error) bool { return !slices.Contains(gaps, gap) })
@@ -167,7 +169,7 @@ func (s *Syncer) BackfillRounds(ctx context.Context) error {
 		}
 		// The shortest goes first, so that a long backfill delays no repair.
 		gap := slices.MinFunc(untried, func(a, b store.Gap) int { return cmp.Compare(countRounds(a), countRounds(b)) })
-		failures[gap] = cmp.Or(s.fillPage(ctx, gap), ErrWriteIneffective)
+		failures[gap] = cmp.Or(s.fillPage(ctx, gap, &pages), ErrWriteIneffective)
 	}
 	return ctx.Err()
 }
@@ -199,10 +201,10 @@ func (s *Syncer) listRequiredGaps() []store.Gap {
 
 // fillPage stores rounds at the end of gap, where its successor authenticates them by hash. If no source
 // has the last round, it stores rounds at the start, which the history leaves authenticate.
-func (s *Syncer) fillPage(ctx context.Context, gap store.Gap) error {
+func (s *Syncer) fillPage(ctx context.Context, gap store.Gap, pages *prefetcher) error {
 	limit := int(min(countRounds(gap), PageSize))
 	err := s.storePage(ctx, func(ctx context.Context, source Source) ([]*chain.Round, error) {
-		return source.FetchRoundsUpTo(ctx, Position{gap.LastHeight, gap.LastRound}, limit)
+		return pages.fetchLastPage(ctx, source, gap)
 	})
 	if err == nil || limit == 1 {
 		return err

@@ -54,7 +54,8 @@ func (s *Syncer) fetchFirstRound(ctx context.Context, source Source) (*chain.Rou
 		err = trust.NewUnverifiableError("round %d with hash %s is neither that round nor its successor",
 			first.Header.Round, first.Header.Hash())
 	}
-	if errors.Is(err, trust.ErrUnverifiable) || errors.Is(err, trust.ErrNotPublished) {
+	// A peer gives no reason for a missing round. After a restart, its chain can be shorter than the checkpoint's.
+	if errors.Is(err, trust.ErrUnverifiable) || errors.Is(err, trust.ErrNotPublished) || errors.Is(err, errPeerLacksData) {
 		if restart, restartErr := s.fetchRestartRound(ctx, source, trusted); restartErr == nil && restart != nil {
 			return restart, nil
 		}

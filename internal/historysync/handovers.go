@@ -20,8 +20,8 @@ const crossCheckTimeout = time.Second
 // compareHandovers finds a fork that no comparison of rounds shows, because a jump has passed over it or a restart seems to explain it.
 // It returns the store's *ForkError, or nil.
 func (s *Syncer) compareHandovers(ctx context.Context, source Source) (alarm error) {
-	if own, rival := s.findRivalHandover(ctx, source, nil); rival != nil {
-		return s.recordForkPair(*own, *rival)
+	if own, conflicting := s.findConflictingHandover(ctx, source, nil); conflicting != nil {
+		return s.recordForkPair(*own, *conflicting)
 	}
 	return nil
 }
@@ -48,14 +48,14 @@ func (s *Syncer) crossCheck(ctx context.Context, origin Source, headers []chain.
 			continue
 		}
 		requests.Go(func() error {
-			own, rival := s.findRivalHandover(ctx, source, headers)
-			if rival == nil {
+			own, conflicting := s.findConflictingHandover(ctx, source, headers)
+			if conflicting == nil {
 				return nil
 			}
-			err := fmt.Errorf("round %d: %w in round %d, as %s shows", own.Round, trust.ErrRetired, rival.Round, source.Name())
+			err := fmt.Errorf("round %d: %w in round %d, as %s shows", own.Round, trust.ErrRetired, conflicting.Round, source.Name())
 			if own.IsHandover() {
 				// Either handover may be the forged one.
-				return errors.Join(s.recordForkPair(*own, *rival), err)
+				return errors.Join(s.recordForkPair(*own, *conflicting), err)
 			}
 			return err
 		})
@@ -63,11 +63,11 @@ func (s *Syncer) crossCheck(ctx context.Context, origin Source, headers []chain.
 	return requests.Wait()
 }
 
-// findRivalHandover compares the handovers of source with the stored chain, which the verified headers in unstored continue.
+// findConflictingHandover compares the handovers of source with the stored chain, which the verified headers in unstored continue.
 // It returns a verified handover of an unexpired committee, and a header of that committee which no chain holds beside it, or two nils.
-func (s *Syncer) findRivalHandover(
+func (s *Syncer) findConflictingHandover(
 	ctx context.Context, source Source, unstored []chain.CertifiedHeader,
-) (own, rival *chain.CertifiedHeader) {
+) (own, conflicting *chain.CertifiedHeader) {
 	// A failure leaves a list short, which proves nothing.
 	hash := s.store.FindOldestUnexpiredCommittee()
 	headers, _ := s.store.ListHandovers(hash, math.MaxInt)
@@ -75,19 +75,19 @@ func (s *Syncer) findRivalHandover(
 	for {
 		page, _ := source.FetchHandovers(ctx, hash, PageSize)
 		for index := range page {
-			own, rival = findLastHeader(headers, hash), &page[index]
+			own, conflicting = findLastHeader(headers, hash), &page[index]
 			switch {
-			case own == nil || rival.CommitteeHash != hash || !rival.IsHandover() || mayPrecedeHandover(own, rival):
+			case own == nil || conflicting.CommitteeHash != hash || !conflicting.IsHandover() || mayPrecedeHandover(own, conflicting):
 				return nil, nil
-			case own.Hash() == rival.Hash():
+			case own.Hash() == conflicting.Hash():
 				hash = own.NextCommitteeHash
 				continue
 			}
 			committee, err := s.store.Committee(hash)
-			if err != nil || rival.VerifyLink(own.NetworkID, committee, &rival.Certificate) != nil {
+			if err != nil || conflicting.VerifyLink(own.NetworkID, committee, &conflicting.Certificate) != nil {
 				return nil, nil
 			}
-			return own, rival
+			return own, conflicting
 		}
 		if len(page) < PageSize {
 			return nil, nil

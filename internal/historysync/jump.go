@@ -87,5 +87,10 @@ func (s *Syncer) StoreJump(jump *verification.Jump) error {
 	}
 	defer s.workFound.Notify()
 	defer s.root.ObserveTip()
+	if jump.IsUnproven {
+		s.options.Logger.Warn("no member can link the stored rounds to the chain, so the node continues after a gap",
+			"latest_round", s.store.LatestHeader().Round, "next_round", jump.Round.Header.Round)
+		return classifyWriteError(s.store.JumpWithoutProof(jump.Round, jump.Handovers...))
+	}
 	return classifyWriteError(s.store.JumpTo(jump.Round, jump.Proof, jump.Handovers...))
 }

@@ -114,13 +114,17 @@ func (r *Root) checkStoredCommittee(tip *chain.Header) error {
 		trust.ErrCheckpointExpired, tip.Round, age.Round(time.Second), chain.MaxRetirementAge, expiryAdvice)
 }
 
+// IsSupersededBy reports whether the restart incarnation of the committee with committeeHash can have dropped the checkpoint's round.
+func (r *Root) IsSupersededBy(incarnation uint64, committeeHash chain.Hash) bool {
+	return incarnation > r.Checkpoint.Header.Round && !r.Checkpoint.IsRetired(committeeHash)
+}
+
 // CheckRounds returns trust.ErrUnverifiable if one of the verified rounds contradicts the checkpoint.
 func (r *Root) CheckRounds(rounds ...*chain.Round) error {
 	for _, round := range rounds {
 		// The base of a later restart can be of another branch than the checkpoint.
 		header := &round.Header
-		if !round.IsCertified() && round.Certificate.Incarnation > r.Checkpoint.Header.Round &&
-			!r.Checkpoint.IsRetired(header.CommitteeHash) {
+		if !round.IsCertified() && r.IsSupersededBy(round.Certificate.Incarnation, header.CommitteeHash) {
 			continue
 		}
 		if err := r.checkHeader(header); err != nil {

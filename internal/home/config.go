@@ -17,6 +17,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/apiclient"
 	"github.com/pico-markets/oracle/internal/feed"
@@ -25,10 +26,11 @@ import (
 
 const configFormatVersion = 1
 
-// exampleSources is the first example of docs/sources.md.
+// exampleSources is the first example of docs/guides/sources.md.
 const exampleSources = `
 # A validator abstains on every pair until it has sources. These six survive the outage of any one exchange.
-# Uncomment them, and test them with "oracle feed check". docs/sources.md lists every key.
+# Uncomment them, and run "oracle feed discover" and "oracle feed check". docs/guides/sources.md lists every key and more vendors.
+# Binance and Bybit refuse some regions, the United States among them.
 #
 # [[feed.sources]]
 # stream = "kraken"
@@ -64,16 +66,23 @@ const (
 
 // Config is the content of config.toml. The comment tags become the file's comments.
 type Config struct {
-	FormatVersion int           `toml:"format_version"`
-	Role          Role          `toml:"role" comment:"\"validator\" (run with oracle node) or \"gateway\" (run with oracle gateway)."`
-	LogLevel      LogLevel      `toml:"log_level" comment:"debug, info, warn or error."`
-	Checkpoint    string        `toml:"checkpoint" comment:"From oracle checkpoint. Needed to join a network over 14 days old."`
-	Peer          PeerConfig    `toml:"peer,omitempty"`
-	Gateway       GatewayConfig `toml:"gateway,omitempty"`
-	API           APIConfig     `toml:"api"`
-	Metrics       MetricsConfig `toml:"metrics"`
-	Storage       StorageConfig `toml:"storage"`
-	Feed          feed.Config   `toml:"feed,omitempty"`
+	FormatVersion int             `toml:"format_version"`
+	Role          Role            `toml:"role" comment:"\"validator\" (run with oracle node) or \"gateway\" (run with oracle gateway)."`
+	LogLevel      LogLevel        `toml:"log_level" comment:"debug, info, warn or error."`
+	Checkpoint    string          `toml:"checkpoint" comment:"From oracle checkpoint. Needed to join a network over 14 days old."`
+	Peer          PeerConfig      `toml:"peer,omitempty"`
+	Signer        SignerConfig    `toml:"signer,omitempty"`
+	Gateway       GatewayConfig   `toml:"gateway,omitempty"`
+	API           APIConfig       `toml:"api"`
+	Metrics       MetricsConfig   `toml:"metrics"`
+	Storage       StorageConfig   `toml:"storage"`
+	Proposals     ProposalsConfig `toml:"proposals,omitempty"`
+	Feed          feed.Config     `toml:"feed,omitempty"`
+}
+
+// ProposalsConfig configures a validator's automatic approvals.
+type ProposalsConfig struct {
+	ListingKeys []chain.MemberKey `toml:"listing_keys" comment:"Approve new pairs that one of these keys signs, if sources price them."`
 }
 
 // LogLevel is a slog.Level that is written as its name.
@@ -122,7 +131,7 @@ const minRoundRetention = time.Hour
 type StorageConfig struct {
 	DataDirectory   string            `toml:"data_directory" comment:"All state, and no key. A relative path starts at the home."`
 	RevealRetention tomlfile.Duration `toml:"reveal_retention" comment:"How long to keep what audits need; \"0s\" is forever."`
-	RoundRetention  tomlfile.Duration `toml:"round_retention" comment:"How long to keep prices; \"0s\" is forever. Hashes stay."`
+	RoundRetention  tomlfile.Duration `toml:"round_retention,omitempty" comment:"How long to keep prices; \"0s\" is forever. Hashes stay."`
 }
 
 // NewConfig returns the defaults of role. A validator also needs Peer.AdvertisedAddress, and a
@@ -167,7 +176,7 @@ func ReadConfig(directory string) (*Config, error) {
 	path := filepath.Join(directory, ConfigFileName)
 	withoutDefaults := &Config{Role: RoleValidator}
 	if err := tomlfile.Read(path, withoutDefaults); errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%w: create a home with `oracle init`", err)
+		return nil, fmt.Errorf("%w: restore a lost home from its backup, or create a new one with `oracle init`", err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -290,12 +299,18 @@ func (c *Config) validateValidator() error {
 	if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		err = fmt.Errorf("peer.advertised_address is %q, expected a host that other validators can dial", c.Peer.AdvertisedAddress)
 	}
-	return cmp.Or(err, c.Feed.Validate())
+	return cmp.Or(err, c.Signer.validate(), c.Feed.Validate())
 }
 
 func (c *Config) validateGateway() error {
 	if !reflect.ValueOf(c.Peer).IsZero() || !reflect.ValueOf(c.Feed).IsZero() {
 		return fmt.Errorf("[peer] or [feed] is set, but role is %q", c.Role)
+	}
+	if c.Signer != (SignerConfig{}) {
+		return fmt.Errorf("[signer] is set, but role is %q", c.Role)
+	}
+	if len(c.Proposals.ListingKeys) > 0 {
+		return fmt.Errorf("proposals.listing_keys is set, but role is %q", c.Role)
 	}
 	if len(c.Gateway.Upstreams) == 0 {
 		return errors.New("gateway.upstreams is empty, expected at least one API URL")

@@ -40,8 +40,10 @@ type Home struct {
 	CheckpointFile string
 	Config         *Config
 	Genesis        *chain.Genesis
-	// Key is nil for a gateway.
+	// Key is nil for a gateway, and for a validator with a separate signer.
 	Key *chain.PrivateKey
+	// Record is nil unless the validator has a separate signer.
+	Record *membership.Record
 	// Seeds are the verified addresses of the records that Config.Peer.Seeds names.
 	Seeds []chain.AddressRecord
 }
@@ -70,7 +72,7 @@ func Load(directory string) (*Home, error) {
 		home.CheckpointFile = resolvePath(directory, home.Config.Checkpoint)
 	}
 	if home.Config.Role == RoleValidator {
-		if home.Key, err = ReadKey(filepath.Join(directory, KeyFileName)); err != nil {
+		if err := home.loadIdentity(); err != nil {
 			return nil, err
 		}
 	}
@@ -105,6 +107,14 @@ func RenewRecord(directory string) (*membership.Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.Signer.Address != "" {
+		return nil, fmt.Errorf("the key is at the signer %s: run `oracle signer record` there", config.Signer.Address)
+	}
+	return SignRecordAgain(directory, config.Peer.AdvertisedAddress)
+}
+
+// SignRecordAgain replaces the member record in directory, which holds the key, with one for address.
+func SignRecordAgain(directory, address string) (*membership.Record, error) {
 	key, err := ReadKey(filepath.Join(directory, KeyFileName))
 	if err != nil {
 		return nil, err
@@ -114,7 +124,7 @@ func RenewRecord(directory string) (*membership.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	record, err := membership.SignRecord(key, previous[0].Name, config.Peer.AdvertisedAddress)
+	record, err := membership.SignRecord(key, previous[0].Name, address)
 	if err != nil {
 		return nil, err
 	}

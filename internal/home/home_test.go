@@ -162,7 +162,7 @@ func TestExampleSourcesAreThoseOfTheManual(t *testing.T) {
 	config, err := ReadConfig(directory)
 	require.NoError(t, err)
 
-	manual, err := os.ReadFile("../../docs/sources.md")
+	manual, err := os.ReadFile("../../docs/guides/sources.md")
 	require.NoError(t, err)
 	_, block, _ := strings.Cut(string(manual), "```toml\n")
 	block, _, _ = strings.Cut(block, "```")

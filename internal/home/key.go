@@ -1,6 +1,7 @@
 package home
 
 import (
+	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 	"os"
@@ -21,19 +22,35 @@ func createKey(path string, seed [32]byte) error {
 	return jsonfile.Create(path, keyFile{keyFormatVersion, hex.EncodeToString(seed[:])}, 0o600)
 }
 
+// GenerateKey creates a key file with a random seed. It replaces no file.
+func GenerateKey(path string) (*chain.PrivateKey, error) {
+	var seed [32]byte
+	rand.Read(seed[:])
+	return chain.NewPrivateKey(seed), createKey(path, seed)
+}
+
 // ReadKey reads a key file. It refuses one that other users can read or write.
 func ReadKey(path string) (*chain.PrivateKey, error) {
+	var file keyFile
+	if err := readPrivateFile(path, &file); err != nil {
+		return nil, err
+	}
+	return file.deriveKey(path)
+}
+
+func readPrivateFile(path string, value any) error {
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return nil, fmt.Errorf("%s has mode %04o, which gives other users access to the private key: run chmod 600 on it", path, mode)
+		return fmt.Errorf("%s has mode %04o, which gives other users access to the private key: run chmod 600 on it", path, mode)
 	}
-	var file keyFile
-	if err := jsonfile.Read(path, &file); err != nil {
-		return nil, err
-	}
+	return jsonfile.Read(path, value)
+}
+
+// deriveKey names path in its errors.
+func (file *keyFile) deriveKey(path string) (*chain.PrivateKey, error) {
 	if file.FormatVersion != keyFormatVersion {
 		return nil, fmt.Errorf("%s: format_version is %d, expected %d", path, file.FormatVersion, keyFormatVersion)
 	}

@@ -49,6 +49,8 @@ type Config struct {
 	Model   string `toml:"model"`
 	// Streams makes FeedConfig read the vendors over WebSocket instead of polling them.
 	Streams bool `toml:"streams"`
+	// APIs, if set, names the real vendors whose APIs FeedConfig reads. Vendor v has element v modulo their number.
+	APIs []string `toml:"apis,omitempty"`
 	// Pairs is the argument of the function Pairs.
 	Pairs               int `toml:"pairs"`
 	Vendors             int `toml:"vendors"`
@@ -153,6 +155,18 @@ func (c Config) WriteFile(path string) error {
 	return renameio.WriteFile(path, content, 0o644)
 }
 
+func (c Config) validateAPIs() error {
+	for index, name := range c.APIs {
+		switch {
+		case findShape(name) < 0:
+			return fmt.Errorf("apis[%d] is %.50q, expected the name of a simulated vendor, such as gate or oanda", index, name)
+		case !c.Streams && (name == "bybit" || name == "coinbase"):
+			return fmt.Errorf("apis[%d] is %q, which needs streams = true", index, name)
+		}
+	}
+	return nil
+}
+
 // Validate returns an error that names the first invalid key and its value.
 func (c Config) Validate() error {
 	if c.Version != configVersion {
@@ -163,6 +177,9 @@ func (c Config) Validate() error {
 	}
 	if c.Spreads != SpreadsReal && c.Spreads != SpreadsNarrow {
 		return fmt.Errorf("spreads is %.50q, expected real or narrow", c.Spreads)
+	}
+	if err := c.validateAPIs(); err != nil {
+		return err
 	}
 	if index := slices.IndexFunc(c.Recordings, func(recorded Recording) bool { return recorded.Path == "" }); index >= 0 {
 		return fmt.Errorf("recording[%d] needs path", index)

@@ -31,6 +31,13 @@ type dialect struct {
 	restartNotice string
 	// A client is disconnected above either limit, unless it is 0.
 	maxTopicsPerRequest, maxRequestsPerSecond int
+
+	// answer, if set, replaces the paths and ping above. It returns false if the client must be disconnected.
+	answer func(h *hub, sender *subscriber, request []byte) bool
+	// isCompressed sends gzip data, and sendsPings sends HTX's pings.
+	isCompressed, sendsPings bool
+	// token is the required value of the query parameter of that name.
+	token string
 }
 
 const (
@@ -41,6 +48,9 @@ const (
 	bybitQuote = `{"topic":"orderbook.1.$symbol","type":"snapshot","ts":$ms,"data":{"s":"$symbol","b":[["$bid","$bidSize"]],` +
 		`"a":[["$ask","$askSize"]],"u":$sequence,"seq":$sequence},"cts":$ms}`
 )
+
+// defaultDialectCount is the number of dialects that vendors have without Config.APIs.
+const defaultDialectCount = 5
 
 var dialects = []dialect{
 	{
@@ -110,5 +120,29 @@ var dialects = []dialect{
 		rejection:           `{"success":false,"ret_msg":"Invalid symbol :[orderbook.1.%s]","op":"subscribe"}`,
 		rejectsRequest:      true,
 		maxTopicsPerRequest: 10,
+	},
+	{
+		protocol: "gate", separator: "_", step: 10 * time.Millisecond, answer: answerGate,
+		update: newTemplate(`{"time_ms":$ms,"channel":"spot.book_ticker","event":"update",` +
+			`"result":{"t":$ms,"u":$sequence,"s":"$symbol","b":"$bid","B":"$bidSize","a":"$ask","A":"$askSize"}}`),
+		acknowledgment: `{"id":%[1]s,"channel":"spot.book_ticker","event":"subscribe","error":null,"result":{"status":"success"}}`,
+		rejection: `{"id":%[1]s,"channel":"spot.book_ticker","event":"subscribe",` +
+			`"error":{"code":2,"message":"unknown currency pair: %[2]s"},"result":{"status":"fail"}}`,
+	},
+	{
+		protocol: "htx", step: 10 * time.Millisecond, answer: answerHTX, isCompressed: true, sendsPings: true,
+		update: newTemplate(`{"ch":"market.$lowerSymbol.bbo","ts":$ms,"tick":{"seqId":$sequence,"ask":$ask,"askSize":$askSize,` +
+			`"bid":$bid,"bidSize":$bidSize,"quoteTime":$ms,"symbol":"$lowerSymbol"}}`),
+		acknowledgment: `{"id":%[1]s,"status":"ok","subbed":"market.%[2]s.bbo"}`,
+		rejection:      `{"id":%[1]s,"status":"error","err-code":"bad-request","err-msg":"invalid symbol"}`,
+	},
+	{
+		protocol: "kucoin", separator: "-", step: 10 * time.Millisecond, answer: answerKuCoin, token: kucoinToken,
+		update: newTemplate(`{"topic":"/spotMarket/level1:$symbol","type":"message","subject":"level1",` +
+			`"data":{"asks":["$ask","$askSize"],"bids":["$bid","$bidSize"],"timestamp":$ms}}`),
+		greeting:             `{"id":"hQvf8jkno","type":"welcome"}`,
+		acknowledgment:       `{"id":%[1]s,"type":"ack"}`,
+		rejection:            `{"id":%[1]s,"type":"error","code":404,"data":"topic /spotMarket/level1:%[2]s is not found"}`,
+		maxRequestsPerSecond: 10,
 	},
 }

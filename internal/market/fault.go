@@ -11,7 +11,7 @@ import (
 	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
-// The values of Fault.Kind. docs/market.md describes them.
+// The values of Fault.Kind. docs/reference/market.md describes them.
 const (
 	KindVendorOutage     = "vendor_outage"
 	KindVendorFreeze     = "vendor_freeze"

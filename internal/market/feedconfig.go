@@ -47,13 +47,19 @@ func (m *Market) FeedConfig(marketURL string, validatorIndex int) feed.Config {
 		source := m.newPolledSource(&shapes[described.shapeIndex], vendorURL, validatorIndex)
 		isRateVendor := slices.Contains(m.config.RateVendors, index)
 		if m.config.Streams && described.protocol != "" && !isRateVendor {
-			streamURL := strings.Replace(vendorURL, "http", "ws", 1) + "/ws/" + described.protocol
-			source = feed.SourceConfig{Stream: described.protocol, URL: streamURL}
+			source = feed.SourceConfig{Stream: described.protocol, URL: GetStreamURL(vendorURL, described.protocol)}
+			if len(m.config.APIs) > 0 {
+				source.ListingURL = vendorURL + shapes[described.shapeIndex].bookPath
+			}
 		}
 		source.Name = described.name
 		source.Pairs = described.pairs
 		if isRateVendor {
 			source.Pairs = []string{ratePair, "USDC-USD"}
+		}
+		if shapes[described.shapeIndex].currencies != nil {
+			source.APIKeyEnv, source.Schedule = APIKeyVariable, alwaysOpen
+			config.Schedules = map[string]feed.ScheduleConfig{alwaysOpen: {TimeZone: "UTC", Open: []string{"Sun-Sat 00:00-24:00"}}}
 		}
 		if described.quotesUSDT {
 			source.ConvertVia = ratePair
@@ -73,7 +79,7 @@ func (m *Market) FeedConfig(marketURL string, validatorIndex int) feed.Config {
 
 func (m *Market) newPolledSource(polled *shape, vendorURL string, validatorIndex int) feed.SourceConfig {
 	path := polled.tradePath
-	if m.config.hasBooks() {
+	if m.config.hasBooks() || path == "" {
 		path = polled.bookPath
 	}
 	source := feed.SourceConfig{Preset: polled.preset, URL: fmt.Sprintf("%s%s?node=%d", vendorURL, path, validatorIndex)}
@@ -84,6 +90,6 @@ func (m *Market) newPolledSource(polled *shape, vendorURL string, validatorIndex
 		}
 	}
 	// The simulator has no rate limit, and the exchanges' limits would not suit short periods.
-	source.MinInterval.Duration = tickMs * time.Millisecond
+	source.MinInterval.Duration = max(tickMs*time.Millisecond, polled.snapshotInterval)
 	return source
 }

@@ -59,5 +59,5 @@ func TestThinPairsKeepTheirBoundsInAnOutageOfTheBusiestVendor(t *testing.T) {
 func TestThreeHealthyVendorsBoundEveryPair(t *testing.T) {
 	require.Greater(t, requireBounds(t, sampleFifthReport(t, func(config *Config) {
 		config.Pairs, config.SourcesPerValidator, config.MaxQuietMs = 400, 3, 1000
-	})), 0.7)
+	})), 0.88)
 }

@@ -2,6 +2,7 @@ package market
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -230,7 +231,8 @@ func (h *hub) applyOutage(receiver *subscriber, outage *scheduledFault, variant 
 	case outage.Mode == ModeOversized:
 		receiver.send(oversizedMessage())
 	case outage.Mode == ModeFlood:
-		receiver.send(slices.Repeat([][]byte{[]byte(h.dialect.acknowledgment)}, int(floodRate*h.dialect.step/time.Second))...)
+		message := strings.NewReplacer("%[1]s", "null", "%[2]s", "").Replace(h.dialect.acknowledgment)
+		receiver.send(slices.Repeat([][]byte{[]byte(message)}, int(floodRate*h.dialect.step/time.Second))...)
 		return true
 	default:
 		receiver.close()

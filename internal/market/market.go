@@ -96,13 +96,27 @@ func (m *Market) generate() {
 	}
 }
 
-// listVendors returns the generated vendors. Vendor v has HTTP API v modulo 4 and stream protocol v modulo 5.
+// selectAPI takes a valid element of Config.APIs.
+func (v *vendor) selectAPI(name string, pairCount int) {
+	v.shapeIndex, v.protocol = findShape(name), ""
+	if slices.ContainsFunc(dialects, func(spoken dialect) bool { return spoken.protocol == name }) {
+		v.protocol = name
+	}
+	if shapes[v.shapeIndex].currencies != nil {
+		v.pairs = slices.DeleteFunc(Pairs(pairCount), func(pair string) bool { return !isCurrencyPair(pair) })
+	}
+}
+
+// listVendors returns the generated vendors. Without c.APIs, vendor v has HTTP API v modulo 4 and stream protocol v modulo 5.
 func (c Config) listVendors() []vendor {
 	vendors := make([]vendor, c.Vendors)
 	for index := range vendors {
 		vendors[index] = vendor{
-			name: fmt.Sprintf("vendor-%d", index), protocol: dialects[index%len(dialects)].protocol, shapeIndex: index % len(shapes),
-			quotesUSDT: slices.Contains(c.USDTVendors, index),
+			name: fmt.Sprintf("vendor-%d", index), protocol: dialects[index%defaultDialectCount].protocol,
+			shapeIndex: index % defaultShapeCount, quotesUSDT: slices.Contains(c.USDTVendors, index),
+		}
+		if len(c.APIs) > 0 {
+			vendors[index].selectAPI(c.APIs[index%len(c.APIs)], c.Pairs)
 		}
 		if c.Model == ModelBook {
 			fraction := (1 + key(c.Seed).derive(streamLag).derive(uint64(index)).toUniform()) / 2

@@ -12,6 +12,9 @@ import (
 // answerRequest returns false if the client must be disconnected.
 func (h *hub) answerRequest(sender *subscriber, request []byte) bool {
 	spoken := h.dialect
+	if spoken.answer != nil {
+		return spoken.answer(h, sender, request)
+	}
 	operation := gjson.GetBytes(request, spoken.operationPath).Str
 	if spoken.ping != "" && (operation == spoken.ping || string(request) == spoken.ping) {
 		sender.sendText(spoken.pong)

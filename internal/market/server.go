@@ -75,6 +75,8 @@ func (m *Market) NewHandler() http.Handler {
 			hubs[vendor].serveStream(writer, request)
 		})
 	}
+	handleVendor(oandaAccountPath+"/instruments", m.serveInstruments)
+	mux.HandleFunc("POST /vendors/{vendor}"+kucoinTokenPath, serveKuCoinToken)
 	mux.HandleFunc("GET /truth", m.serveTruth)
 	mux.HandleFunc("GET /faults", func(writer http.ResponseWriter, _ *http.Request) {
 		writeJSON(writer, http.StatusOK, m.FaultStatuses())
@@ -141,6 +143,12 @@ func (m *Market) serveQuotes(writer http.ResponseWriter, request *http.Request, 
 		)
 		return
 	}
+	selected := selection{isTradingOnly: query.Get("symbolStatus") == "TRADING"}
+	if served.currencies != nil {
+		if selected.isRequested = served.selectCurrencyPairs(writer, request); selected.isRequested == nil {
+			return
+		}
+	}
 	writer.Header().Set("Content-Type", "application/json")
 	now := m.readClock()
 	appendPrice := appendDecimal
@@ -161,7 +169,7 @@ func (m *Market) serveQuotes(writer http.ResponseWriter, request *http.Request, 
 		}
 	}
 	buffers.view.node = node
-	buffers.body = served.appendResponse(buffers.body[:0], buffers.view, now, query.Get("symbolStatus") == "TRADING", appendPrice)
+	buffers.body = served.appendResponse(buffers.body[:0], buffers.view, now, selected, appendPrice)
 	if isTruncated {
 		buffers.body = buffers.body[:len(buffers.body)/2]
 	}

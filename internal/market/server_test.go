@@ -46,9 +46,13 @@ func TestPeggedPairsHaveChangingSizesOnEveryEndpoint(t *testing.T) {
 		require.NoError(t, err)
 
 		timestampPattern := regexp.MustCompile(`\d{12,}`)
-		for path := range m.listEndpoints() {
+		for path, served := range m.listEndpoints() {
+			// Currency vendors list no stablecoin, and Coinbase's listing has only last trades.
+			if served.currencies != nil || served.preset == "coinbase" {
+				continue
+			}
 			getBody := func() string {
-				time.Sleep(tickMs * time.Millisecond)
+				time.Sleep(max(tickMs*time.Millisecond, served.snapshotInterval))
 				return timestampPattern.ReplaceAllString(serveRequest(t.Context(), m.NewHandler(), "/vendors/0"+path).Body.String(), "")
 			}
 			first := getBody()

@@ -2,6 +2,7 @@ package market
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"net"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/klauspost/compress/gzip"
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/internal/support/wakeup"
@@ -24,6 +26,8 @@ type subscriber struct {
 	openedAt time.Time
 	// isHung suppresses everything that the connection would send.
 	isHung atomic.Bool
+	// lastPing is the number in the server's last ping.
+	lastPing, unansweredPingCount atomic.Int64
 	// The hub's mutex guards isSubscribed, which is indexed by pair, hasStatusChannel and hasNotice.
 	isSubscribed                []bool
 	hasStatusChannel, hasNotice bool
@@ -72,6 +76,10 @@ func (h *hub) serveStream(writer http.ResponseWriter, request *http.Request) {
 			return
 		}
 	}
+	if token := h.dialect.token; token != "" && request.URL.Query().Get("token") != token {
+		writeError(writer, http.StatusUnauthorized, "unauthorized", "token is invalid")
+		return
+	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	s := &subscriber{close: cancel, openedAt: h.market.readClock(), isSubscribed: make([]bool, len(h.symbols)), hasQueue: wakeup.New()}
@@ -100,10 +108,15 @@ func (h *hub) serveStream(writer http.ResponseWriter, request *http.Request) {
 			}
 		}
 	}()
-	s.writeQueue(ctx, socket, batched)
+	if h.dialect.sendsPings {
+		go s.sendHTXPings(ctx)
+	}
+	s.writeQueue(ctx, socket, batched, h.dialect.isCompressed)
 }
 
-func (s *subscriber) writeQueue(ctx context.Context, socket *websocket.Conn, batched *batchedWriter) {
+func (s *subscriber) writeQueue(ctx context.Context, socket *websocket.Conn, batched *batchedWriter, isCompressed bool) {
+	var compressed bytes.Buffer
+	compressor, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)
 	var messages [][]byte
 	for {
 		select {
@@ -116,8 +129,16 @@ func (s *subscriber) writeQueue(ctx context.Context, socket *websocket.Conn, bat
 		s.mutex.Unlock()
 		for index, message := range messages {
 			batched.isHolding.Store(index < len(messages)-1)
+			messageType := websocket.MessageText
+			if isCompressed {
+				compressed.Reset()
+				compressor.Reset(&compressed)
+				_, _ = compressor.Write(message)
+				_ = compressor.Close()
+				messageType, message = websocket.MessageBinary, compressed.Bytes()
+			}
 			// Closing the socket ends a write. A cancelable context would cost allocations for each.
-			if socket.Write(context.Background(), websocket.MessageText, message) != nil {
+			if socket.Write(context.Background(), messageType, message) != nil {
 				return
 			}
 		}

@@ -53,6 +53,11 @@ func (t *template) appendEntry(body []byte, values entry) []byte {
 			body = strconv.AppendFloat(body, values.quote.BidSize, 'f', -1, 64)
 		case "$askSize":
 			body = strconv.AppendFloat(body, values.quote.AskSize, 'f', -1, 64)
+		case "$volume":
+			// The models have no trades, so the volume changes with the sizes.
+			body = strconv.AppendFloat(body, 1e6+values.quote.BidSize+values.quote.AskSize, 'f', 2, 64)
+		case "$isTrading":
+			body = strconv.AppendBool(body, values.quote.IsTrading())
 		case "$status":
 			body = append(body, values.status...)
 		case "$sequence":

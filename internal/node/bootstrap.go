@@ -18,11 +18,11 @@ import (
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
-// The least times between two bootstrap attempts. Outsiders have their own, so any number of them delays no request to the mesh.
+// The least times between two bootstrap attempts. Non-members have their own, so any number of them delays no request to the mesh.
 // They are asked because the members that dial a node with a lost home are unknown to it; all 256 take 3.2 s.
 const (
-	meshAttemptInterval     = 100 * time.Millisecond
-	outsiderAttemptInterval = 12500 * time.Microsecond
+	meshAttemptInterval      = 100 * time.Millisecond
+	nonMemberAttemptInterval = 12500 * time.Microsecond
 )
 
 // bootstrapper implements p2p.Handler while there is no replica. It calls attempt for each connected peer, until one call succeeds.
@@ -32,24 +32,24 @@ type bootstrapper struct {
 	attempt func(context.Context, historysync.Source) error
 
 	// Attempts wait for started. The cause of ctx is context.Canceled after a success.
-	started                  chan struct{}
-	ctx                      context.Context
-	finish                   context.CancelCauseFunc
-	meshTicks, outsiderTicks <-chan time.Time
-	attempts                 sync.WaitGroup
-	lastError                atomic.Pointer[error]
+	started                   chan struct{}
+	ctx                       context.Context
+	finish                    context.CancelCauseFunc
+	meshTicks, nonMemberTicks <-chan time.Time
+	attempts                  sync.WaitGroup
+	lastError                 atomic.Pointer[error]
 }
 
 func newBootstrapper(ctx context.Context, sources *peerSources, attempt func(context.Context, historysync.Source) error) *bootstrapper {
 	b := &bootstrapper{
 		sources: sources, attempt: attempt, started: make(chan struct{}),
-		meshTicks: time.Tick(meshAttemptInterval), outsiderTicks: time.Tick(outsiderAttemptInterval),
+		meshTicks: time.Tick(meshAttemptInterval), nonMemberTicks: time.Tick(nonMemberAttemptInterval),
 	}
 	b.ctx, b.finish = context.WithCancelCause(ctx)
 	return b
 }
 
-// startAttempts releases the attempts. mesh holds the peers that are no outsiders.
+// startAttempts releases the attempts. mesh holds the peers that are members.
 func (b *bootstrapper) startAttempts(mesh []chain.MemberKey) {
 	b.mesh = mesh
 	close(b.started)
@@ -60,7 +60,7 @@ func (b *bootstrapper) Connect(peer chain.MemberKey) {
 	b.attempts.Go(func() {
 		defer context.AfterFunc(b.ctx, source.disconnect)()
 		<-b.started
-		ticks := b.outsiderTicks
+		ticks := b.nonMemberTicks
 		if slices.Contains(b.mesh, peer) {
 			ticks = b.meshTicks
 		}
@@ -139,7 +139,7 @@ func (d *driver) bootstrapStore(ctx context.Context, h *home.Home, peerConfig *p
 }
 
 func (d *driver) logBootstrapProgress(network *p2p.Network, b *bootstrapper) {
-	peerCount := len(network.ListConnectedMembers()) + network.GetStats().ConnectedOutsiders
+	peerCount := len(network.ListConnectedMembers()) + network.GetStats().ConnectedNonMembers
 	attributes := []any{"round", d.root.GetTrustedHeader().Round, "peer_count", peerCount}
 	if err := b.lastError.Load(); err != nil {
 		attributes = append(attributes, "last_error", *err)

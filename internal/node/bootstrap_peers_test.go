@@ -51,10 +51,10 @@ func (f *fixture) writeCheckpoint() *chain.Round {
 }
 
 // setCheckpoint gives the home a checkpoint file for header, which is of the genesis committee.
-func (f *fixture) setCheckpoint(header *chain.Header) {
+func (f *fixture) setCheckpoint(header *chain.Header, laterTerms ...trust.Term) {
 	f.home.CheckpointFile = filepath.Join(f.home.Directory, "checkpoint.json")
 	terms := []trust.Term{{FirstRound: 1, CommitteeHash: f.home.Genesis.Committee.Hash()}}
-	checkpoint := trust.Checkpoint{FormatVersion: 1, Header: *header, Terms: terms}
+	checkpoint := trust.Checkpoint{FormatVersion: 1, Header: *header, Terms: append(terms, laterTerms...)}
 	require.NoError(f.t, jsonfile.Write(f.home.CheckpointFile, checkpoint, 0o600))
 }
 
@@ -70,7 +70,7 @@ func (f *fixture) answerBootstrapRequest(peer *testPeer, round *chain.Round) {
 func (f *fixture) startRefusingSeed(id int) (seed, original *testPeer) {
 	seed, address := f.startPeer(id)
 	original, _ = f.startPeer(0, address)
-	f.waitUntil("the connection of the original", func() bool { return seed.GetStats().ConnectedOutsiders == 1 })
+	f.waitUntil("the connection of the original", func() bool { return seed.GetStats().ConnectedNonMembers == 1 })
 	f.home.Seeds = append(f.home.Seeds, address)
 	return seed, original
 }
@@ -118,30 +118,30 @@ func TestRefusalsDuringTheBootstrapSuspendTheNode(t *testing.T) {
 	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, "this copy does not vote")
 }
 
-func TestIdleOutsidersDoNotDelayTheBootstrap(t *testing.T) {
-	synctest.Test(t, checkBootstrapBesideIdleOutsiders)
+func TestIdleNonMembersDoNotDelayTheBootstrap(t *testing.T) {
+	synctest.Test(t, checkBootstrapBesideIdleNonMembers)
 }
 
-func checkBootstrapBesideIdleOutsiders(t *testing.T) {
-	const outsiderCount = 256
-	asked := make(chan string, 2*outsiderCount)
+func checkBootstrapBesideIdleNonMembers(t *testing.T) {
+	const nonMemberCount = 256
+	asked := make(chan string, 2*nonMemberCount)
 	b := newBootstrapper(t.Context(), new(peerSources), func(ctx context.Context, source historysync.Source) error {
 		asked <- source.Name()
 		<-ctx.Done()
 		return ctx.Err()
 	})
-	for index := range outsiderCount {
+	for index := range nonMemberCount {
 		b.Connect(chain.MemberKey{byte(index)})
 	}
 	b.Connect(peerKey)
 
 	startedAt, askedAfter := time.Now(), map[string]time.Duration{}
 	b.startAttempts([]chain.MemberKey{peerKey})
-	for range outsiderCount + 1 {
+	for range nonMemberCount + 1 {
 		name := <-asked
 		askedAfter[name] = time.Since(startedAt)
 	}
-	require.Len(t, askedAfter, outsiderCount+1)
+	require.Len(t, askedAfter, nonMemberCount+1)
 	require.Equal(t, meshAttemptInterval, askedAfter[b.sources.findSource(peerKey).Name()])
 	require.Less(t, time.Since(startedAt), historysync.PeerTimeout)
 }

@@ -5,11 +5,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
 // stateCollector reads the replica's status and the network's counters at each scrape.
-type stateCollector struct{ *peerMonitor }
+type stateCollector struct{ getDriver func() *driver }
 
 // Describe implements prometheus.Collector for an unchecked collector.
 func (c *stateCollector) Describe(chan<- *prometheus.Desc) {}
@@ -20,8 +21,15 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), valueType, value)
 	}
 	emitGauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, value, nil) }
-	status, stats := c.status.get(), c.network.GetStats()
-	connectivity := measureConnectivity(status.Committee, c.self, c.network.GetPeers())
+	d := c.getDriver()
+	status, stats := d.status.get(), d.network.GetStats()
+	connectivity := measureConnectivity(status.Committee, d.monitor.self, d.network.GetPeers())
+	if signer := d.describeSigner(); signer != nil {
+		emitGauge("oracle_signer_reachable", "1 if the separate signer has answered the last heartbeat.", convertFlag(signer.IsReachable))
+		emitGauge("oracle_signer_active", "1 if this node holds the signer's session, and 0 if it is a standby.",
+			convertFlag(signer.Role == schema.SignerRoleActive))
+		emitGauge("oracle_signer_has_standby", "1 if a standby of this member is ready to take over.", convertFlag(signer.HasStandby))
+	}
 	totalWeight := status.Committee.TotalWeight()
 	for _, state := range []replica.State{replica.StateSyncing, replica.StateActive, replica.StateObserver, replica.StateRetired} {
 		emit(prometheus.GaugeValue, "oracle_state", "1 for the node's current state.", convertFlag(state == status.State),
@@ -37,7 +45,7 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 			float64(member.Weight), prometheus.Labels{"member": member.Name})
 	}
 	emitGauge("oracle_not_voting", "1 while this member does not vote; /v1/status has the wait_reason.",
-		convertFlag(status.MemberIndex >= 0 && status.WaitReason != ""))
+		convertFlag(status.MemberIndex >= 0 && status.WaitReason != "" || d.explainSignerWait() != ""))
 	emitGauge("oracle_fence_round", "The last round that an earlier process of this key may have signed.", float64(status.Fence))
 	emitGauge("oracle_fenced_weight", "Weight of the connected members that are fenced in the round in progress, this one included.",
 		float64(status.Committee.SumWeights(status.Fenced)))
@@ -46,7 +54,7 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 	emitGauge("oracle_needs_data_loss_acceptance", "1 while this member takes no part in a restart without `oracle accept-data-loss`.",
 		convertFlag(status.NeedsDataLossAcceptance))
 	emitGauge("oracle_duplicate_key", "1 if the peers have recently seen a second process with this node's key.",
-		convertFlag(connectivity.duplicateAddress != "" || c.status.isDuplicate()))
+		convertFlag(connectivity.duplicateAddress != "" || d.status.isDuplicate()))
 	emitGauge("oracle_total_weight", "Weight of the committee.", float64(totalWeight))
 	emitGauge("oracle_quorum_margin_ratio",
 		"Share of the total weight that can stop voting before the quorum is lost; negative without a quorum.",
@@ -57,7 +65,7 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 		status.RoundTrip.Seconds())
 	emitGauge("oracle_p2p_mesh_peers", "Peers that this node keeps dialing.", float64(stats.MeshSize))
 	emitGauge("oracle_p2p_connected_members", "Peers of the mesh that have answered recently.", float64(stats.ConnectedMembers))
-	emitGauge("oracle_p2p_connected_outsiders", "Connected peers outside the mesh.", float64(stats.ConnectedOutsiders))
+	emitGauge("oracle_p2p_connected_outsiders", "Connected peers outside the mesh.", float64(stats.ConnectedNonMembers))
 	emit(prometheus.CounterValue, "oracle_p2p_sent_messages_total", "Messages sent to peers.", float64(stats.SentMessages), nil)
 	emit(prometheus.CounterValue, "oracle_p2p_received_messages_total", "Messages received from peers.",
 		float64(stats.ReceivedMessages), nil)

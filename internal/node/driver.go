@@ -18,29 +18,30 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/store/wal"
 )
 
 // driver is the protocol loop: the only goroutine that touches the machine and the log.
 type driver struct {
-	options  Options
-	genesis  *chain.Genesis
-	logger   *slog.Logger
-	origin   time.Time
-	machine  replica.Machine
-	store    *store.Store
-	log      *wal.Log
-	feed     *feed.Feed
-	network  *p2p.Network
-	inbox    *inbox
-	syncJobs *syncQueue
-	metrics  *metrics
-	status   *statusTracker
-	root     *historysync.Root
-	syncer   *historysync.Syncer
-	sources  peerSources
+	options     Options
+	genesis     *chain.Genesis
+	logger      *slog.Logger
+	origin      time.Time
+	machine     replica.Machine
+	store       *store.Store
+	log         voteLog
+	feed        *feed.Feed
+	network     *p2p.Network
+	inbox       *inbox
+	syncJobs    *syncQueue
+	metrics     *metrics
+	status      *statusTracker
+	root        *historysync.Root
+	syncer      *historysync.Syncer
+	sources     peerSources
+	transcripts transcriptWriter
 	// feedCommittees are the next and pending committees whose pairs the feed has.
 	feedCommittees [2]chain.Hash
+	term
 	logState
 	// logWriteStartedAt is nil unless a write of the log is in progress.
 	logWriteStartedAt atomic.Pointer[time.Time]
@@ -56,6 +57,8 @@ func (d *driver) run(ctx context.Context) error {
 	var timerAt, followUpAt time.Duration
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	d.transcripts.store = d.store
+	defer d.transcripts.waitForWrite()
 	for {
 		select {
 		case <-ctx.Done():
@@ -68,13 +71,19 @@ func (d *driver) run(ctx context.Context) error {
 		// On one core, the other readers that the same poll made runnable join this batch.
 		runtime.Gosched()
 		stepStartedAt := time.Now()
+		d.stepStartedAt.Store(stepStartedAt.Sub(d.origin).Nanoseconds())
 		inputs = d.inbox.drain(inputs)
 		d.applyInputs(inputs)
 		now := d.readClocks()
 		output := d.machine.Advance(now)
+		// After a failure of the signer, the machine holds a zero signature.
+		if err := d.checkSession(); err != nil {
+			return err
+		}
 		if err := d.performOutput(output); err != nil {
 			return err
 		}
+		d.stepStartedAt.Store(0)
 		if len(output.Rounds) > 0 {
 			// A sample of this step belongs to the next round.
 			d.feed.RecordPublication(stepStartedAt)
@@ -107,6 +116,7 @@ func (d *driver) applyInputs(inputs []input) {
 		case inputRoundTrip:
 			d.machine.SetRoundTrip(in.peer, in.roundTrip)
 		case inputMessage:
+			d.preloadReveal(in.peer, in.message)
 			d.machine.Receive(now, in.peer, in.message)
 		case inputApprovals:
 			d.machine.SetApprovals(in.approvals)
@@ -124,31 +134,21 @@ func (d *driver) applyInputs(inputs []input) {
 func (d *driver) performOutput(output *replica.Output) error {
 	if len(output.Events) > 0 {
 		d.metrics.observeEvents(output.Events, d.options.Now())
+		d.reserveAtSigner(output.Events)
 	}
 	if count := len(output.Rounds); count > 0 {
 		d.store.SetIncomingRound(output.Rounds[count-1].Round.Header.Round)
 	}
-	if err := d.writeLog(output.PrecedingRecords, false); err != nil {
-		return fmt.Errorf("write the write-ahead log: %w", err)
+	steps := []func(*replica.Output) error{d.writeOutput, d.sendOutput}
+	if output.SendsFirst {
+		slices.Reverse(steps)
 	}
-	if err := d.storeChain(output); err != nil {
-		return err
+	for _, performStep := range steps {
+		if err := performStep(output); err != nil {
+			return err
+		}
 	}
-	if err := d.writeLog(output.Records, output.ResetLog); err != nil {
-		return fmt.Errorf("write the write-ahead log: %w", err)
-	}
-	if output.Mesh != nil {
-		d.network.SetMesh(output.Mesh)
-	}
-	if d.status.isDuplicate() {
-		output.Messages = slices.DeleteFunc(output.Messages, func(envelope replica.Envelope) bool {
-			return !envelope.Message.ExpectsLargeReply()
-		})
-	}
-	d.exemptReplies(output)
-	if err := sendEnvelopes(d.network, output.Messages...); err != nil {
-		return err
-	}
+	d.recordOwnVotes(output.Messages)
 	if output.SampleAt != 0 {
 		d.feed.ExpectSample(d.origin.Add(output.SampleAt))
 	}
@@ -165,6 +165,38 @@ func (d *driver) performOutput(output *replica.Output) error {
 		}
 	}
 	return nil
+}
+
+// writeOutput performs steps 1 to 3 of output.
+func (d *driver) writeOutput(output *replica.Output) error {
+	if err := d.writeLog(d.packRecords(output.PrecedingRecords), false, false); err != nil {
+		return fmt.Errorf("write the write-ahead log: %w", err)
+	}
+	if err := d.storeChain(output); err != nil {
+		return err
+	}
+	records := d.packRecords(output.Records)
+	if output.ExpectedTranscript != nil {
+		d.transcripts.startWrite(output.ExpectedTranscript, d.frozenReveals)
+	}
+	if err := d.writeLog(records, output.ResetLog, output.SendsFirst); err != nil {
+		return fmt.Errorf("write the write-ahead log: %w", err)
+	}
+	return nil
+}
+
+// sendOutput performs step 4 of output.
+func (d *driver) sendOutput(output *replica.Output) error {
+	if output.Mesh != nil {
+		d.network.SetMesh(output.Mesh)
+	}
+	if d.status.isDuplicate() {
+		output.Messages = slices.DeleteFunc(output.Messages, func(envelope replica.Envelope) bool {
+			return !envelope.Message.ExpectsLargeReply()
+		})
+	}
+	d.exemptReplies(output)
+	return sendEnvelopes(d.network, output.Messages...)
 }
 
 // exemptReplies keeps the read rates from delaying solicited replies. Any peer can cause a sync
@@ -221,10 +253,7 @@ func (d *driver) storeRounds(output *replica.Output) error {
 	}
 	// A served round must have a durable transcript, because the log's reset drops the reveals.
 	for _, published := range output.Rounds {
-		if published.Transcript == nil {
-			continue
-		}
-		if err := d.store.PutTranscript(published.Transcript); err != nil {
+		if err := d.transcripts.finishWrite(published); err != nil {
 			return err
 		}
 	}
@@ -270,10 +299,24 @@ func sendEnvelopes(network *p2p.Network, envelopes ...replica.Envelope) error {
 			return fmt.Errorf("encode a peer message: %w", err)
 		}
 		messages[index] = p2p.Message{To: envelope.To, Payload: payload, IsBulk: envelope.Message.IsBulk(),
-			ExpectsLargeReply: envelope.Message.ExpectsLargeReply()}
+			ExpectsLargeReply: envelope.Message.ExpectsLargeReply(), ReportPairCount: countReportPairs(envelope)}
 	}
 	network.Send(messages...)
 	return nil
+}
+
+// countReportPairs returns 0 unless envelope broadcasts a reveal, which only its author does. A relayed reveal has one
+// recipient, and would be a poor reference for the sender's next one. proto.Marshal puts the entry last.
+func countReportPairs(envelope replica.Envelope) int {
+	entry := envelope.Message.GetEntry()
+	if entry == nil || len(envelope.To) < 2 || wire.IsSealHeight(envelope.Message.GetHeight()) {
+		return 0
+	}
+	reveal, err := chain.DecodeReveal(entry)
+	if err != nil {
+		return 0
+	}
+	return len(reveal.Prices)
 }
 
 // storeEvidence writes what no vote depends on, so a failure does not stop the node.

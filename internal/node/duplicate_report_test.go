@@ -23,7 +23,7 @@ import (
 
 const duplicateRefusalKind = 10
 
-// sendDuplicateRefusal sends record as the first frame of a connection of key, as docs/transport.md specifies it.
+// sendDuplicateRefusal sends record as the first frame of a connection of key, as docs/internals/transport.md specifies it.
 func sendDuplicateRefusal(t *testing.T, key *chain.PrivateKey, record chain.AddressRecord) {
 	conn, err := net.Dial("tcp", record.Address)
 	require.NoError(t, err)
@@ -107,11 +107,11 @@ func TestOnlyAMessageOfAMemberEndsTheExclusionOfRefusers(t *testing.T) {
 	const missingAddressReason, refusalReason = "no address is known for", "1 of the peers have refused this process"
 	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, missingAddressReason)
 
-	outsider, _ := f.startPeer(9, f.signOwnAddress())
-	f.waitUntil("the outsider's connection", func() bool { return outsider.GetStats().ConnectedMembers == 1 })
+	nonMember, _ := f.startPeer(9, f.signOwnAddress())
+	f.waitUntil("the non-member's connection", func() bool { return nonMember.GetStats().ConnectedMembers == 1 })
 	message := newEnvelopes(1)[0].Message
-	require.NoError(t, sendEnvelopes(outsider.Network, replica.Envelope{To: []chain.MemberKey{nodeKey}, Message: message}))
-	f.waitUntil("the outsider's message", f.machine.check(func() bool { return len(f.machine.received) == 1 }))
+	require.NoError(t, sendEnvelopes(nonMember.Network, replica.Envelope{To: []chain.MemberKey{nodeKey}, Message: message}))
+	f.waitUntil("the non-member's message", f.machine.check(func() bool { return len(f.machine.received) == 1 }))
 	sendDuplicateRefusal(t, chaintest.NewKey(2), f.signOwnAddress())
 	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, refusalReason)
 

@@ -105,8 +105,10 @@ func (p *testPeer) Disconnect(chain.MemberKey)                { p.disconnected <
 func (*testPeer) SetRoundTrip(chain.MemberKey, time.Duration) {}
 
 func (p *testPeer) Receive(_ chain.MemberKey, payload []byte) {
-	message, _ := decodeMessage(payload)
-	p.received <- message
+	// The announcement of proposals comes at any time, beside the machine's messages.
+	if message, _ := decodeMessage(payload); message.GetProposals() == nil {
+		p.received <- message
+	}
 }
 
 // fixture is member 0 of a test chain, run by a scripted machine.

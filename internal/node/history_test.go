@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -14,10 +15,10 @@ import (
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/home/restore"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // longChainLength exceeds ten pages of a backfill.
@@ -38,6 +39,7 @@ func buildLongChain(newBuilder func(int, int, int64) *chaintest.Builder) (*chain
 }
 
 // newStoredMember returns a stopped member that has stored rounds, and starts at a checkpoint unless they include the first.
+// They may have one gap.
 func newStoredMember(t *testing.T, builder *chaintest.Builder, id int, rounds []*chain.Round) *fixture {
 	f := newMemberFixture(t, builder, id)
 	history, err := store.Open(f.home.DataDirectory, store.Options{Genesis: f.home.Genesis})
@@ -48,7 +50,15 @@ func newStoredMember(t *testing.T, builder *chaintest.Builder, id int, rounds []
 		}
 	}
 	require.NoError(t, history.StartAt(rounds[0]))
-	require.NoError(t, history.Append(rounds[1:]...))
+	for position, round := range rounds[1:] {
+		if round.Header.PreviousHash != rounds[position].Header.Hash() {
+			require.NoError(t, history.Append(rounds[1:position+1]...))
+			require.NoError(t, history.JumpWithoutProof(round))
+		}
+	}
+	require.NoError(t, history.Append(slices.DeleteFunc(slices.Clone(rounds), func(round *chain.Round) bool {
+		return round.Header.Height <= history.LatestHeight()
+	})...))
 	require.NoError(t, history.Close())
 	return f
 }
@@ -155,16 +165,21 @@ func TestNeededMemberThatIsFarBehindVotesAndBackfills(t *testing.T) {
 	lagging.requireRounds(rounds)
 }
 
+// buildRestartedChain returns two branches from genesis. They share 5 rounds, after which restart 30 has dropped droppedCount rounds.
+func buildRestartedChain(droppedCount, laterCount int) (builder *chaintest.Builder, kept, dropped []*chain.Round) {
+	builder = chaintest.NewBuilder(4, 3, time.Now().UnixMilli()-100_000)
+	kept = builder.ExtendWithoutTranscripts(5)
+	base := builder.Tip
+	dropped = slices.Concat(kept, builder.ExtendWithoutTranscripts(droppedCount))
+	builder.Tip = base
+	builder.Restart(30)
+	return builder, append(kept, builder.ExtendWithoutTranscripts(laterCount)...), dropped
+}
+
 // startRestartedChain runs three members whose restart has dropped rounds 6 to 15. It returns the fourth, which is stopped and has
 // the dropped branch from firstRound on, with its orphans and the URL of a running member.
 func startRestartedChain(t *testing.T, firstRound int) (absent *fixture, orphans []*chain.Round, url string) {
-	builder := chaintest.NewBuilder(4, 3, time.Now().UnixMilli()-100_000)
-	kept := builder.ExtendWithoutTranscripts(5)
-	base := builder.Tip
-	dropped := slices.Concat(kept, builder.ExtendWithoutTranscripts(10))
-	builder.Tip = base
-	builder.Restart(30)
-	kept = append(kept, builder.ExtendWithoutTranscripts(20)...)
+	builder, kept, dropped := buildRestartedChain(10, 20)
 	absent = newStoredMember(t, builder, 3, dropped[firstRound-1:])
 	members := []*fixture{newStoredMember(t, builder, 0, kept), newStoredMember(t, builder, 1, kept), newStoredMember(t, builder, 2, kept)}
 	runMembers(t, append(members, absent), members...)
@@ -191,26 +206,149 @@ func TestValidatorOnADroppedBranchFollowsTheRestart(t *testing.T) {
 	}
 }
 
-func TestKnownValidatorWhoseCheckpointARestartHasDroppedNeedsARestore(t *testing.T) {
+// The members have a gap from the fourth round after the restart to the newest three.
+func TestRestartBeforeAGapIsProvenToAValidatorOnTheDroppedBranch(t *testing.T) {
+	t.Parallel()
+	builder, kept, dropped := buildRestartedChain(10, 20)
+	stored := slices.Concat(kept[:8], kept[len(kept)-3:])
+	members := []*fixture{
+		newStoredMember(t, builder, 0, stored), newStoredMember(t, builder, 1, stored), newStoredMember(t, builder, 2, dropped),
+	}
+	runMembers(t, members, members...)
+	members[2].waitForResponse(members[2].home.Config.API.Listen, "/v1/orphans/"+dropped[14].Header.Hash().String(), http.StatusOK, "")
+}
+
+func TestValidatorWhoseCheckpointARestartHasDroppedFollowsIt(t *testing.T) {
+	t.Parallel()
+	absent, orphans, _ := startRestartedChain(t, 11)
+	absent.setCheckpoint(&orphans[0].Header)
+	stop := absent.runInBackground(Options{Logger: slog.New(slog.DiscardHandler)})
+	absent.requireVotesAndOrphans(orphans)
+	absent.waitForResponse(absent.home.Config.API.Listen, "/v1/rounds/30", http.StatusOK, "")
+	stop()
+
+	// The checkpoint file still names an orphan.
+	stoppedRound := absent.home.Genesis.RoundAt(time.Now().UnixMilli()) + 1
+	runMembers(t, nil, absent)
+	waitForJSON(absent, "/v1/rounds/latest", func(round *schema.Round) bool {
+		return round.Round > stoppedRound && round.Counted.Count() == 4
+	})
+}
+
+func TestRestoreFollowsARestartThatHasDroppedTheCheckpoint(t *testing.T) {
 	t.Parallel()
 	absent, orphans, url := startRestartedChain(t, 11)
 	absent.setCheckpoint(&orphans[0].Header)
-	logger := slog.New(slog.DiscardHandler)
-	stop := absent.runInBackground(Options{Logger: logger})
-	var violation error
-	absent.waitUntil("an orphan, or the advice to restore", func() bool {
-		_, status := absent.get(absent.home.Config.API.Listen, "/v1/status")
-		return strings.Contains(status, "oracle restore") || strings.Contains(status, `"last_orphan_round":15`)
-	})
-	time.Sleep(3 * absent.home.Genesis.Period())
-	if code, body := absent.get(absent.home.Config.API.Listen, "/v1/rounds/30"); code != http.StatusOK {
-		violation = fmt.Errorf("the first round after the restart has status %d: %s", code, body)
-	}
-	stop()
-
-	_, err := restore.FetchRounds(t.Context(), absent.home, []string{url}, false, logger)
+	_, err := restore.FetchRounds(t.Context(), absent.home, []string{url}, false, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	runMembers(t, nil, absent)
 	absent.requireVotesAndOrphans(orphans)
-	knownbug.ExpectFailure(t, "HI8", violation)
+}
+
+// The quorum needs member 2 below the height of its checkpoint. It has rounds 21 to 25, and perhaps older ones.
+func TestNeededValidatorVotesBelowItsDroppedCheckpoint(t *testing.T) {
+	t.Parallel()
+	for name, oldCount := range map[string]int{"no older round": 0, "a gap at the base": 2, "every round": 20} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			builder, kept, dropped := buildRestartedChain(20, 1)
+			absent := newStoredMember(t, builder, 2, slices.Concat(dropped[:oldCount], dropped[20:]))
+			absent.setCheckpoint(&dropped[20].Header)
+			members := []*fixture{newStoredMember(t, builder, 0, kept), newStoredMember(t, builder, 1, kept), absent}
+			runMembers(t, members, members...)
+			require.Less(t, absent.waitForNewRound(3).Height, dropped[20].Header.Height)
+			absent.waitForResponse(absent.home.Config.API.Listen, "/v1/orphans/"+dropped[24].Header.Hash().String(), http.StatusOK, "")
+			absent.requireRounds(slices.Concat(kept[:min(oldCount, 4)], kept[4:]))
+			absent.waitForMetric("oracle_forks 0")
+		})
+	}
+}
+
+// Member 2 has rounds 1 to 10, and members 0 and 1 only the newest three. Member 3 has all of them, and returns later.
+func TestNeededMemberContinuesAfterRoundsThatNoMemberHas(t *testing.T) {
+	t.Parallel()
+	// A restart on round baseRound is among the missing rounds. That on round 7 has dropped three of member 2.
+	for name, baseRound := range map[string]int{"one incarnation": 0, "a restart": 12, "a dropped branch": 7} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			builder := chaintest.NewBuilder(4, 3, time.Now().UnixMilli()-100_000)
+			kept := builder.ExtendWithoutTranscripts(cmp.Or(baseRound, 12))
+			base := builder.Tip
+			own := slices.Concat(kept, builder.ExtendWithoutTranscripts(3))[:10]
+			if builder.Tip = base; baseRound != 0 {
+				builder.Restart(30)
+			}
+			kept = append(kept, builder.ExtendWithoutTranscripts(20)...)
+
+			lagging, recent := newStoredMember(t, builder, 2, own), kept[len(kept)-3:]
+			members := []*fixture{
+				newStoredMember(t, builder, 0, recent), newStoredMember(t, builder, 1, recent), lagging,
+				newStoredMember(t, builder, 3, kept),
+			}
+			runMembers(t, members, members[:3]...)
+			newest := lagging.waitForNewRound(3)
+			require.Equal(t, baseRound == 0, lagging.hasRound(own[9]))
+			require.Equal(t, baseRound == 0, lagging.hasRound(own[8]))
+
+			runMembers(t, members, members[3])
+			for _, round := range kept {
+				lagging.requireRounds([]*chain.Round{round})
+			}
+			lagging.requireProofs(newest, kept)
+			lagging.requireVotesAndOrphans(own[min(cmp.Or(baseRound, 10), 10):])
+		})
+	}
+}
+
+// A crash between the truncation and the jump to the base leaves member 2 below its dropped checkpoint, or without a round.
+func TestNeededValidatorContinuesAfterACrashBeforeTheJumpToTheBase(t *testing.T) {
+	t.Parallel()
+	for name, keptCount := range map[string]uint64{"no older round": 0, "a gap at the base": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			builder, kept, dropped := buildRestartedChain(20, 1)
+			absent := newStoredMember(t, builder, 2, slices.Concat(dropped[:keptCount], dropped[20:]))
+			absent.setCheckpoint(&dropped[20].Header)
+			history, err := store.Open(absent.home.DataDirectory, store.Options{Genesis: absent.home.Genesis})
+			require.NoError(t, err)
+			require.NoError(t, history.Truncate(2*keptCount))
+			require.NoError(t, history.Close())
+
+			members := []*fixture{newStoredMember(t, builder, 0, kept), newStoredMember(t, builder, 1, kept), absent}
+			runMembers(t, members, members...)
+			absent.waitForNewRound(3)
+			absent.requireRounds(kept[5:])
+			absent.waitForMetric("oracle_forks 0")
+		})
+	}
+}
+
+// The restart is the first instance of a new committee. Member 2 lacks its base, and the quorum needs it.
+func TestNeededValidatorJumpsToABaseThatHandsOver(t *testing.T) {
+	t.Parallel()
+	for name, oldCount := range map[string]int{"no older round": 0, "a gap at the base": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			builder := chaintest.NewBuilder(4, 3, time.Now().UnixMilli()-100_000)
+			kept := builder.ExtendWithoutTranscripts(5)
+			for next := builder.NewCommittee(0, 4, chaintest.NewPairs(4)); builder.Tip.Committee != next; {
+				round, _ := builder.Extend(chaintest.Options{Approve: next})
+				kept = append(kept, round)
+			}
+			base := builder.Tip
+			dropped := builder.ExtendWithoutTranscripts(20)
+			builder.Tip = base
+			builder.Restart(dropped[19].Header.Round + 5)
+			kept = append(kept, builder.ExtendWithoutTranscripts(1)...)
+
+			absent := newStoredMember(t, builder, 2, slices.Concat(kept[:oldCount], dropped[15:]))
+			absent.setCheckpoint(&dropped[15].Header, trust.Term{FirstRound: base.Header.Round + 1, CommitteeHash: base.Committee.Hash()})
+			members := []*fixture{newStoredMember(t, builder, 0, kept), newStoredMember(t, builder, 1, kept), absent}
+			runMembers(t, members, members...)
+			require.Less(t, absent.waitForNewRound(3).Height, dropped[15].Header.Height)
+			absent.waitForResponse(absent.home.Config.API.Listen, "/v1/orphans/"+dropped[19].Header.Hash().String(), http.StatusOK, "")
+			absent.requireRounds(kept[len(kept)-2:])
+			absent.waitForMetric("oracle_forks 0")
+		})
+	}
 }

@@ -12,8 +12,25 @@ import (
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/store/revealset"
 	"github.com/pico-markets/oracle/internal/store/wal"
 )
+
+// voteLog is a *wal.Log, a *signer.Session or a discardedLog.
+type voteLog interface {
+	Append(records [][]byte) error
+	Reset(records [][]byte) error
+	Stage(records [][]byte)
+	StartSync() error
+}
+
+// discardedLog is that of a standby, whose key is no member's.
+type discardedLog struct{}
+
+func (discardedLog) Append([][]byte) error { return nil }
+func (discardedLog) Stage([][]byte)        {}
+func (discardedLog) StartSync() error      { return nil }
+func (discardedLog) Reset([][]byte) error  { return nil }
 
 // logState is what the driver keeps between writes of the write-ahead log.
 type logState struct {
@@ -23,17 +40,19 @@ type logState struct {
 	postponedRecords []*wire.Record
 	// recordBuffer is reused by writeLog, because the record of a frozen set holds every reveal.
 	recordBuffer []byte
+	// frozenReveals are those of the last large frozen set of a price height, or nil if they were not packed.
+	frozenReveals *revealset.Set
 }
 
 // restoreMachine creates the machine from the state on disk.
 func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error) {
 	config := replica.Config{
-		Genesis: h.Genesis, Signer: h.Key, Verifier: chain.StandardVerifier{}, Random: rand.Reader, History: d.store,
+		Genesis: h.Genesis, Signer: d.key, Verifier: chain.StandardVerifier{}, Random: rand.Reader, History: d.store,
 		Sample: d.feed.Sample,
 	}
 	for index, encoded := range recovery.Records {
-		record := new(wire.Record)
-		if err := proto.Unmarshal(encoded, record); err != nil {
+		record, err := decodeRecord(encoded)
+		if err != nil {
 			return fmt.Errorf("write-ahead log record %d has a valid checksum and an unknown format: %w", index, err)
 		}
 		config.Log = append(config.Log, record)
@@ -42,25 +61,77 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 		d.logger.Warn("the write-ahead log is lost: this member does not vote until its earlier votes cannot matter", "reason",
 			recovery.Reason)
 	}
-	config.CheckpointHeight = d.root.Checkpoint.Header.Height
+	config.Checkpoint.Height, config.Checkpoint.IsSupersededBy = d.root.Checkpoint.Header.Height, d.root.IsSupersededBy
 	d.isLogUnreadable = recovery.IsUnreadable
 	if d.machine, err = d.options.NewMachine(config, d.readClocks()); err != nil {
 		return err
 	}
 	d.status = newStatusTracker(h.Genesis, d.store, d.logger, d.machine.Status())
+	d.status.current.canServeLatest = d.hasServedLatest
 	d.updateFeedPairs()
 	return nil
 }
 
-// bindsMember reports whether a message of this member depends on record, so that a log without it is outdated.
-// Of the start records, only one that enters a restart does: the member's entry promises to leave the lower incarnations.
-func bindsMember(record *wire.Record) bool {
-	start := record.GetStart()
-	return start == nil || start.GetEnteredRestart() != 0
+// decodeRecord returns a record of the log as it was before packRecords.
+func decodeRecord(encoded []byte) (*wire.Record, error) {
+	record := new(wire.Record)
+	err := proto.Unmarshal(encoded, record)
+	if frozen := record.GetFrozen(); err == nil && frozen != nil && len(record.PackedEntries) > 0 {
+		frozen.Entries, err = revealset.Unpack(record.PackedEntries)
+		record.PackedEntries = nil
+	}
+	return record, err
 }
 
-// writeLog syncs records, which replace the log if isReset. It postpones those that do not justify replacing an unreadable log.
-func (d *driver) writeLog(records []*wire.Record, isReset bool) (err error) {
+// packRecords returns a copy of records in which the reveals of each large frozen set are packed.
+// A separate signer gets them unpacked, because it holds them already from preloadReveal.
+func (d *driver) packRecords(records []*wire.Record) []*wire.Record {
+	records = slices.Clone(records)
+	for index, record := range records {
+		frozen := record.GetFrozen()
+		entries := frozen.GetEntries()
+		if len(entries) == 0 || len(entries)*len(entries[0]) < revealset.MinSize || d.session != nil || wire.IsSealHeight(record.Height) {
+			continue
+		}
+		if d.frozenReveals = revealset.Pack(entries); d.frozenReveals != nil {
+			description := &wire.Block{Hash: frozen.Hash, Members: frozen.Members, Fingerprints: frozen.Fingerprints}
+			records[index] = &wire.Record{
+				Height: record.Height, Body: &wire.Record_Frozen{Frozen: description}, PackedEntries: d.frozenReveals.Packed,
+			}
+		}
+	}
+	return records
+}
+
+// reserveAtSigner takes a separate signer's sync off the path of a round that has a tick quorum.
+func (d *driver) reserveAtSigner(events []replica.Event) {
+	for _, event := range events {
+		if d.session != nil && event.Kind == replica.EventTickQuorum {
+			d.session.Reserve(d.status.get().Incarnation, event.Height)
+		}
+	}
+}
+
+// preloadReveal sends a member's reveal to a separate signer, ahead of the record of the frozen set that will hold it.
+func (d *driver) preloadReveal(sender chain.MemberKey, message *wire.Message) {
+	if d.session == nil || message.GetEntry() == nil || wire.IsSealHeight(message.GetHeight()) {
+		return
+	}
+	if d.status.get().Committee.FindMember(sender) >= 0 {
+		d.session.Preload(message.GetEntry())
+	}
+}
+
+// bindsMember reports whether a message of this member depends on record, so that a log without it is outdated.
+// Of the start records, only one that enters a restart or reserves a round does.
+func bindsMember(record *wire.Record) bool {
+	start := record.GetStart()
+	return start == nil || start.GetEnteredRestart() != 0 || start.GetReservedRound() != 0
+}
+
+// writeLog appends records, and syncs them unless isStaged. With isReset they replace the log, and are always synced.
+// It postpones those that do not justify replacing an unreadable log.
+func (d *driver) writeLog(records []*wire.Record, isReset, isStaged bool) (err error) {
 	if len(records) == 0 && !isReset {
 		return nil
 	}
@@ -89,6 +160,13 @@ func (d *driver) writeLog(records []*wire.Record, isReset bool) (err error) {
 
 	d.logWriteStartedAt.Store(new(time.Now()))
 	defer d.logWriteStartedAt.Store(nil)
+	if isStaged && !isReset {
+		d.log.Stage(encoded)
+		if !slices.ContainsFunc(records, (*wire.Record).IsOwnCommit) {
+			return nil
+		}
+		return d.log.StartSync()
+	}
 	defer d.metrics.observeLogSync(time.Now())
 	if isReset {
 		return d.log.Reset(encoded)

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,9 +44,9 @@ func TestUnreadableLogIsReplacedOnlyWhenTheMemberSigns(t *testing.T) {
 			d.isLogUnreadable = true
 
 			start := newStart(&wire.LogStart{Stamp: 3, LostThrough: 4})
-			require.NoError(t, d.writeLog([]*wire.Record{start}, true))
+			require.NoError(t, d.writeLog([]*wire.Record{start}, true, false))
 			require.Equal(t, oldRecords, readRecords())
-			require.NoError(t, d.writeLog([]*wire.Record{binding}, false))
+			require.NoError(t, d.writeLog([]*wire.Record{binding}, false, false))
 			require.Equal(t, [][]byte{mustMarshal(t, start), mustMarshal(t, binding)}, readRecords())
 		})
 	}
@@ -57,18 +59,22 @@ func TestKnownValidatorExitsAfterAnOutageOfOver14Days(t *testing.T) {
 	f.start()
 	f.publishRounds(1)
 
-	clockOffset.Store(int64(client.DefaultMaxCheckpointAge + time.Hour))
-	round, _ := f.builder.Extend(chaintest.Options{Round: f.home.Genesis.RoundAt(f.now().UnixMilli())})
-	f.machine.emit(&replica.Output{Rounds: []replica.Published{{Round: round}}, Messages: newEnvelopes(0)})
-	var violation error
-	select {
-	case violation = <-f.exited:
-		require.ErrorIs(t, violation, trust.ErrCheckpointExpired)
-	case <-f.peer.received:
-	case <-time.After(testTimeout):
-		t.Fatal("the node has neither stored the round nor exited")
+	publishAfterOutage := func(duration time.Duration) (exitErr error) {
+		clockOffset.Add(int64(duration))
+		round, _ := f.builder.Extend(chaintest.Options{Round: f.home.Genesis.RoundAt(f.now().UnixMilli())})
+		f.machine.emit(&replica.Output{Rounds: []replica.Published{{Round: round}}, Messages: newEnvelopes(0)})
+		select {
+		case exitErr = <-f.exited:
+			require.ErrorIs(t, exitErr, trust.ErrCheckpointExpired)
+		case <-f.peer.received:
+			f.waitForResponse(f.home.Config.API.Listen, fmt.Sprint("/v1/rounds/", round.Header.Round), http.StatusOK, "")
+		case <-time.After(testTimeout):
+			t.Fatal("the node has neither stored the round nor exited")
+		}
+		return exitErr
 	}
-	knownbug.ExpectFailure(t, "KP9", violation)
+	require.NoError(t, publishAfterOutage(client.DefaultMaxCheckpointAge-time.Hour), "a shorter outage must need no checkpoint")
+	knownbug.ExpectFailure(t, "KP9", publishAfterOutage(client.DefaultMaxCheckpointAge+time.Hour))
 }
 
 func TestStatusReportsAStalledWriteOfTheLog(t *testing.T) {

@@ -87,7 +87,7 @@ func (m *metrics) observePhase(block, step string, round uint64, now time.Time) 
 func (m *metrics) observeEvents(events []replica.Event, now time.Time) {
 	for _, event := range events {
 		block := "price"
-		if wire.IsSealHeight(event.Height) || event.Kind == replica.EventPulse {
+		if wire.IsSealHeight(event.Height) || event.Kind == replica.EventTickQuorum {
 			block = "seal"
 		}
 		switch event.Kind {

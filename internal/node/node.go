@@ -10,11 +10,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/telemetry"
@@ -22,11 +24,12 @@ import (
 	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
+	"github.com/pico-markets/oracle/internal/latevotes"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/store/wal"
 	"github.com/pico-markets/oracle/internal/support/version"
-	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 // Run runs the validator of h. It returns nil once ctx has ended and everything is closed, and an
@@ -43,26 +46,32 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, rounds.Close()) }()
-	log, recovery, err := h.OpenLog()
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, log.Close()) }()
-
 	registry := telemetry.NewRegistry()
 	registry.MustRegister(options.Collectors...)
 	d := &driver{
-		options: options, genesis: h.Genesis, logger: options.Logger, origin: time.Now(), store: rounds, log: log,
-		inbox: newInbox(), syncJobs: newSyncQueue(),
-		metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
+		options: options, genesis: h.Genesis, logger: options.Logger, store: rounds,
+		metrics: newMetrics(registry, h.Genesis, rounds, h.GetMemberKey()),
+	}
+	var recovery wal.Recovery
+	if h.HasSeparateSigner() {
+		if d.signer, err = h.NewSignerClient(d.logger); err != nil {
+			return err
+		}
+		defer d.signer.Close()
+		d.useSession(nil)
+	} else {
+		var log *wal.Log
+		if log, recovery, err = h.OpenLog(); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, log.Close()) }()
+		d.key, d.log = h.Key, log
 	}
 	d.root, err = historysync.LoadRoot(options.CheckpointFile, h.Genesis, rounds, options.Now, options.TrustExpiredCheckpoint)
 	if err != nil {
 		return err
 	}
-	d.syncer = historysync.New(historysync.Options{
-		Store: rounds, Root: d.root, Logger: d.logger, ListSources: d.sources.listMembers, IsValidator: true,
-	})
+	d.initializeTerm()
 	peerConfig := d.newPeerConfig(h)
 	if err := d.bootstrapStore(ctx, h, &peerConfig); err != nil || ctx.Err() != nil {
 		return err
@@ -74,15 +83,17 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	}
 	d.feed, err = feed.New(h.Config.Feed, feed.Options{
 		Period: h.Genesis.Period(), Logger: options.Logger, Registry: registry, StateDirectory: h.DataDirectory,
-		StateOwner: h.Key.PublicKey().String(),
+		StateOwner: h.GetMemberKey().String(),
 	})
 	if err != nil {
 		return err
 	}
-	if err := d.restoreMachine(h, recovery); err != nil {
+	peerConfig.Listener = listeners.peer
+	if err := d.openTerm(h, peerConfig, recovery); err != nil {
 		return err
 	}
-	return serve(ctx, h, d, peerConfig, listeners, registry)
+	defer d.closeNetwork()
+	return serve(ctx, h, d, listeners, registry)
 }
 
 func (o *Options) applyDefaults(h *home.Home) {
@@ -100,12 +111,18 @@ func (o *Options) applyDefaults(h *home.Home) {
 	}
 }
 
-// serve runs the protocol loop and everything around it, until ctx ends or one of them fails.
-func serve(ctx context.Context, h *home.Home, d *driver, peerConfig p2p.Config, listeners *listeners, registry *prometheus.Registry) error {
-	monitor := &peerMonitor{self: h.Key.PublicKey(), status: d.status, accepted: wakeup.New()}
+// serve runs the open term of d, its successors and everything around them, until ctx ends or one of them fails.
+func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, registry *prometheus.Registry) error {
+	var current atomic.Pointer[driver]
+	current.Store(d)
 	apiServer, err := api.New(api.Options{
-		Genesis: h.Genesis, Store: d.store, Status: d.getAPIStatus, Now: d.options.Now, Registry: registry, Logger: d.logger,
-		Limits: h.Config.NewAPILimits(), Describe: monitor.describeNode,
+		Genesis: h.Genesis, Store: d.store, Now: d.options.Now, Registry: registry, Logger: d.logger, Limits: h.Config.NewAPILimits(),
+		Status:        func() api.Status { return current.Load().getAPIStatus() },
+		Describe:      func() api.Description { return current.Load().monitor.describeNode() },
+		ListProposals: func() *schema.ProposalList { return current.Load().proposals.List() },
+		FetchCertificate: func(request latevotes.Request) chain.Certificate {
+			return current.Load().lateVotes.FetchCertificate(request)
+		},
 	})
 	if err != nil {
 		return err
@@ -114,46 +131,22 @@ func serve(ctx context.Context, h *home.Home, d *driver, peerConfig p2p.Config, 
 	if d.options.WrapHandler != nil {
 		apiHandler = d.options.WrapHandler(apiHandler)
 	}
-	forks := &forkSearcher{store: d.store, syncer: d.syncer, sources: &d.sources, logger: d.logger}
-	peerConfig.Listener, peerConfig.Handler = listeners.peer, &receiver{d.inbox, &d.sources, forks, monitor, d.metrics}
-	d.network, err = p2p.Start(peerConfig)
-	if err != nil {
-		return err
-	}
-	defer d.network.Close()
-	monitor.network = d.network
-	d.sources.network.Store(d.network)
-	defer d.inbox.close()
-	registry.MustRegister(&stateCollector{monitor}, telemetry.NewStoreCollector(d.store, d.options.Now))
+	registry.MustRegister(&stateCollector{current.Load}, telemetry.NewStoreCollector(d.store, d.options.Now))
 	registry.MustRegister(telemetry.NewOpenPairsCollector(d.store, d.feed.CountOpenPairs))
-	adminServer, err := admin.Open(admin.Options{
-		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store, InspectFeed: d.feed.Inspect,
-		Checkpoint: d.root.Checkpoint, GetReplicaStatus: d.inbox.requestStatus,
-		FindDuplicate:  func() string { return monitor.measureConnectivity().duplicateAddress },
-		SetApprovals:   func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
-		AcceptDataLoss: func(hash chain.Hash) { d.inbox.put(input{kind: inputDataLossAcceptance, committeeHash: hash}, 0) },
-		PredictStopImpact: func(ctx context.Context, otherNames []string) (*admin.StopImpact, error) {
-			return d.predictStopImpact(ctx, monitor.self, otherNames)
-		},
-	})
-	if err != nil {
-		return err
-	}
 
-	d.logger.Info("validator started", "public_key", h.Key.PublicKey(), "network_id", h.Genesis.NetworkID(), "latest_round",
+	d.logger.Info("validator started", "public_key", h.GetMemberKey(), "network_id", h.Genesis.NetworkID(), "latest_round",
 		d.store.LatestHeader().Round,
 		"peer", listeners.peer.Addr(), "api", listeners.api.Addr(), "metrics", listeners.metrics.Addr())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.feed.Run(ctx); return nil })
 	group.Go(func() error { d.reloadFeed(ctx); return nil })
-	group.Go(func() error { monitor.run(ctx); return nil })
-	group.Go(func() error { forks.run(ctx, d.network); return nil })
-	group.Go(func() error { d.syncer.RunBackfill(ctx); return nil })
-	group.Go(func() error { return serveSyncJobs(ctx, d.syncJobs, d.store, d.network) })
-	group.Go(func() error { return adminServer.Serve(ctx) })
 	group.Go(func() error { return apiServer.Serve(ctx, listeners.api, apiHandler) })
 	group.Go(func() error { return telemetry.Serve(ctx, listeners.metrics, registry) })
-	group.Go(func() error { return d.run(ctx) })
+	if d.signer == nil {
+		group.Go(func() error { return d.runTerm(ctx) })
+	} else {
+		group.Go(func() error { return alternateRoles(ctx, h, &current) })
+	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -174,13 +167,18 @@ func (d *driver) reloadFeed(ctx context.Context) {
 
 // newPeerConfig leaves Listener and Handler to the caller.
 func (d *driver) newPeerConfig(h *home.Home) p2p.Config {
-	return p2p.Config{
-		Key: h.Key, NetworkID: h.Genesis.NetworkID(), Release: version.GetRelease(), Period: h.Genesis.Period(),
+	config := p2p.Config{
+		Key: d.key, IsKeyTemporary: d.isStandby(),
+		NetworkID: h.Genesis.NetworkID(), Release: version.GetRelease(), Period: h.Genesis.Period(),
 		AdvertisedAddress: h.Config.Peer.AdvertisedAddress, Addresses: h.Genesis.Addresses, Seeds: h.Seeds,
 		AddressFile:     filepath.Join(h.DataDirectory, p2p.AddressFileName),
 		AddressCopyFile: filepath.Join(admin.GetDirectory(h.Directory), p2p.AddressFileName),
 		Logger:          d.logger, Dial: d.options.Dial, WrapConn: d.options.WrapConn,
 	}
+	if d.session != nil {
+		config.Session = d.session.GetID()
+	}
+	return config
 }
 
 type listeners struct{ peer, api, metrics net.Listener }

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/latevotes/exchange"
 	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/proposals"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -14,20 +16,24 @@ var maxUnrequestedBytes = p2p.GetReadLimits(time.Second, chain.MaxMembers, true)
 
 // receiver implements p2p.Handler. It decodes on the peer's goroutine, off the protocol loop.
 type receiver struct {
-	inbox   *inbox
-	sources *peerSources
-	forks   *forkSearcher
-	monitor *peerMonitor
-	metrics *metrics
+	inbox     *inbox
+	sources   *peerSources
+	forks     *forkSearcher
+	monitor   *peerMonitor
+	metrics   *metrics
+	proposals *proposals.Service
+	lateVotes *exchange.Exchange
 }
 
 func (r *receiver) Connect(peer chain.MemberKey) {
 	r.sources.addPeer(peer)
+	r.proposals.Connect(peer)
 	r.inbox.put(input{kind: inputConnect, peer: peer}, 0)
 }
 
 func (r *receiver) Disconnect(peer chain.MemberKey) {
 	r.sources.removePeer(peer)
+	r.proposals.Disconnect(peer)
 	r.inbox.put(input{kind: inputDisconnect, peer: peer}, 0)
 }
 
@@ -40,6 +46,9 @@ func (r *receiver) Receive(peer chain.MemberKey, payload []byte) {
 	switch message, err := decodeMessage(payload); {
 	case err != nil, len(payload) > maxUnrequestedBytes && !message.IsLargeReply():
 		r.metrics.countDrop(wire.DropMalformed)
+	case message.GetProposals() != nil:
+		r.proposals.Receive(peer, message.GetProposals())
+	case r.lateVotes.Receive(peer, message):
 	case !message.GetSyncResponse().GetIsRepair():
 		r.forks.observeResponse(peer, message.GetSyncResponse())
 		r.forks.observeStatus(peer, message)

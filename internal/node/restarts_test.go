@@ -73,7 +73,7 @@ func TestReplicaLearnsTheHeightOfALaterCheckpoint(t *testing.T) {
 	checkpoint := client.Checkpoint{FormatVersion: 1, Header: later.Header, Terms: terms}
 	require.NoError(t, jsonfile.Write(f.home.CheckpointFile, checkpoint, 0o600))
 	f.start()
-	require.Equal(t, later.Header.Height, f.machine.config.CheckpointHeight)
+	require.Equal(t, later.Header.Height, f.machine.config.Checkpoint.Height)
 }
 
 func (f *fixture) requireRoundResponse(round uint64, expectedCode int, expectedText string) {

@@ -127,6 +127,8 @@ func (d *driver) getAPIStatus() api.Status {
 	if startedAt := d.logWriteStartedAt.Load(); startedAt != nil && time.Since(*startedAt) >= stalledWriteDuration {
 		status.WaitReason = joinReasons(status.WaitReason, "a write of the write-ahead log has not returned")
 	}
+	status.Signer = d.describeSigner()
+	status.WaitReason = joinReasons(status.WaitReason, d.explainSignerWait())
 	return status
 }
 

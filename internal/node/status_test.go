@@ -30,7 +30,7 @@ func TestEmptyValidatorNamesTheMissingRoundAfterTheLaunch(t *testing.T) {
 	require.Empty(t, tracker.explainEmptyStore(""))
 }
 
-// Outsiders can keep a request open for any time, with ever new claims.
+// Non-members can keep a request open for any time, with ever new claims.
 func TestFetchWithoutProgressDoesNotHideTheLatestRound(t *testing.T) {
 	t.Parallel()
 	tracker, machine := newStalledTracker(t, replica.Status{IsFetching: true})

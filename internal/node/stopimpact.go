@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/home/admin"
 	"github.com/pico-markets/oracle/internal/p2p"
@@ -15,6 +16,16 @@ import (
 
 // predictStopImpact assumes that self and the members called otherNames stop. Any goroutine may call it.
 func (d *driver) predictStopImpact(ctx context.Context, self chain.MemberKey, otherNames []string) (*admin.StopImpact, error) {
+	signerStatus := d.describeSigner()
+	if signerStatus != nil && signerStatus.Role == schema.SignerRoleStandby {
+		if !signerStatus.IsActiveHealthy {
+			return nil, errors.New("this node is a standby, and its signer has no healthy active node")
+		}
+		if len(otherNames) > 0 {
+			return nil, errors.New("this node is a standby: run the command with --with on the active node")
+		}
+		return &admin.StopImpact{Signer: signerStatus}, nil
+	}
 	status, err := d.inbox.requestStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -41,7 +52,9 @@ func (d *driver) predictStopImpact(ctx context.Context, self chain.MemberKey, ot
 
 	sampledAt := time.Now().Add(time.UnixMilli(header.TimestampMs).Sub(networkTime))
 	ready := findReadyMembers(&status, header.Counted, d.network.GetPeers(), sampledAt)
-	return computeStopImpact(status.Committee, round, transcript.Reveals, ready, stopping), nil
+	impact := computeStopImpact(status.Committee, round, transcript.Reveals, ready, stopping)
+	impact.Signer = signerStatus
+	return impact, nil
 }
 
 func findStoppingMembers(committee *chain.Committee, self chain.MemberKey, otherNames []string) (chain.Bitmap, error) {

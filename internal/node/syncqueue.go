@@ -8,17 +8,17 @@ import (
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
-// maxOutsiderSyncJobs is one job per connection. Without it, outsiders could queue jobs under any number of keys.
-const maxOutsiderSyncJobs = 256
+// maxNonMemberSyncJobs is one job per connection. Without it, non-members could queue jobs under any number of keys.
+const maxNonMemberSyncJobs = 256
 
 // syncQueue holds the jobs that the scheduler of the uplink has released faster than the disk serves them.
-// The mesh and the outsiders take turns, and no peer's job displaces another's.
+// The mesh and the non-members take turns, and no peer's job displaces another's.
 type syncQueue struct {
 	ready wakeup.Signal
 
-	mutex                  sync.Mutex
-	meshJobs, outsiderJobs []blocksync.Job
-	wasMeshServed          bool
+	mutex                   sync.Mutex
+	meshJobs, nonMemberJobs []blocksync.Job
+	wasMeshServed           bool
 }
 
 func newSyncQueue() *syncQueue { return &syncQueue{ready: wakeup.New()} }
@@ -27,7 +27,7 @@ func newSyncQueue() *syncQueue { return &syncQueue{ready: wakeup.New()} }
 func (q *syncQueue) putJob(job blocksync.Job) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	jobs := &q.outsiderJobs
+	jobs := &q.nonMemberJobs
 	if job.IsInMesh {
 		jobs = &q.meshJobs
 	}
@@ -38,7 +38,7 @@ func (q *syncQueue) putJob(job blocksync.Job) bool {
 	switch index := slices.IndexFunc(*jobs, isReplaced); {
 	case index >= 0:
 		(*jobs)[index] = job
-	case !job.IsInMesh && len(*jobs) == maxOutsiderSyncJobs:
+	case !job.IsInMesh && len(*jobs) == maxNonMemberSyncJobs:
 		return false
 	default:
 		*jobs = append(*jobs, job)
@@ -51,8 +51,8 @@ func (q *syncQueue) takeJob() (job blocksync.Job, ok bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	jobs := &q.meshJobs
-	if len(q.meshJobs) == 0 || q.wasMeshServed && len(q.outsiderJobs) > 0 {
-		jobs = &q.outsiderJobs
+	if len(q.meshJobs) == 0 || q.wasMeshServed && len(q.nonMemberJobs) > 0 {
+		jobs = &q.nonMemberJobs
 	}
 	if len(*jobs) == 0 {
 		return job, false

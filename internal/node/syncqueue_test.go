@@ -11,26 +11,26 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-func TestOutsiderJobsDoNotDisplaceTheJobOfAMember(t *testing.T) {
+func TestNonMemberJobsDoNotDisplaceTheJobOfAMember(t *testing.T) {
 	f := newFixture(t)
 	f.start()
 	f.publishRounds(1)
-	outsider, address := f.startPeer(9, f.signOwnAddress())
+	nonMember, address := f.startPeer(9, f.signOwnAddress())
 	f.waitForMetric("oracle_p2p_connected_outsiders 1")
 	request := &wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{}}}
 	output := new(replica.Output)
-	for range 2 * maxOutsiderSyncJobs {
+	for range 2 * maxNonMemberSyncJobs {
 		output.SyncJobs = append(output.SyncJobs, blocksync.Job{Peer: address.PublicKey, Message: request, TargetSize: 1})
 	}
 	output.SyncJobs = append(output.SyncJobs, blocksync.Job{Peer: peerKey, IsInMesh: true, Message: request, TargetSize: 1})
 	f.machine.emit(output)
 	require.Len(t, receiveFrom(t, f.peer.received).GetSyncResponse().GetRounds(), 1)
-	require.Len(t, receiveFrom(t, outsider.received).GetSyncResponse().GetRounds(), 1)
+	require.Len(t, receiveFrom(t, nonMember.received).GetSyncResponse().GetRounds(), 1)
 }
 
-func TestMeshAndOutsiderJobsAlternate(t *testing.T) {
+func TestMeshAndNonMemberJobsAlternate(t *testing.T) {
 	queue := newSyncQueue()
-	for index := range maxOutsiderSyncJobs {
+	for index := range maxNonMemberSyncJobs {
 		require.True(t, queue.putJob(blocksync.Job{Peer: chain.MemberKey{byte(index)}}))
 	}
 	require.False(t, queue.putJob(blocksync.Job{Peer: chain.MemberKey{0, 1}}))

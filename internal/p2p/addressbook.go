@@ -72,7 +72,9 @@ func openAddressBook(config Config) (*addressBook, error) {
 	if err := book.own.Verify(); err != nil {
 		return nil, fmt.Errorf("advertised %w", err)
 	}
-	book.put(&book.own)
+	if !config.IsKeyTemporary {
+		book.put(&book.own)
+	}
 	return book, nil
 }
 

@@ -66,11 +66,11 @@ func TestAddressesOutliveTheLossOfTheAddressFile(t *testing.T) {
 func TestAddressRequestsAreNotAmplified(t *testing.T) {
 	const requestCount = 100
 	node := startNode(t, 0, withoutPings)
-	outsider := startNode(t, 1, withAddresses(node), withoutPings)
-	outsider.SetMesh(getKeys(0))
-	waitUntilConnected(t, node, outsider)
+	nonMember := startNode(t, 1, withAddresses(node), withoutPings)
+	nonMember.SetMesh(getKeys(0))
+	waitUntilConnected(t, node, nonMember)
 
-	initialBytes, c := node.GetStats().SentBytes, outsider.getConnection(node.self)
+	initialBytes, c := node.GetStats().SentBytes, nonMember.getConnection(node.self)
 	entry := binary.BigEndian.AppendUint64(node.self[:], 0)
 	for range requestCount {
 		c.send(frame{frameAddressRequest, bytes.Repeat(entry, maxRequestKeys)})

@@ -22,7 +22,7 @@ const (
 	warningInterval      = 10 * time.Second
 )
 
-// Rates of address answers, per key of the mesh and per source of outsiders. They bypass the scheduler of the uplink.
+// Rates of address answers, per key of the mesh and per source of non-members. They bypass the scheduler of the uplink.
 const (
 	addressAnswerRate  = 0.5
 	addressAnswerBurst = 16
@@ -31,28 +31,28 @@ const (
 // admission bounds the resources of inbound handshakes and of peers outside the mesh. Outbound
 // handshakes bypass it, so even a node whose listener is overrun reaches every member.
 type admission struct {
-	handshakes, outsiders          slotpool.Pool
-	memberReplies, outsiderReplies slotpool.Pool
-	sources                        limiterTable[netip.Addr]
-	keys                           limiterTable[chain.MemberKey]
-	memberAddressAnswers           limiterTable[chain.MemberKey]
-	outsiderAddressAnswers         limiterTable[netip.Addr]
-	outsiderReads                  *rate.Limiter
-	warnings                       [failureCount]*rate.Limiter
+	handshakes, nonMembers          slotpool.Pool
+	memberReplies, nonMemberReplies slotpool.Pool
+	sources                         limiterTable[netip.Addr]
+	keys                            limiterTable[chain.MemberKey]
+	memberAddressAnswers            limiterTable[chain.MemberKey]
+	nonMemberAddressAnswers         limiterTable[netip.Addr]
+	nonMemberReads                  *rate.Limiter
+	warnings                        [failureCount]*rate.Limiter
 }
 
 func newAdmission(limits limits) *admission {
 	a := &admission{
-		outsiderReads: rate.NewLimiter(rate.Limit(limits.allOutsidersReadRate), limits.allOutsidersReadRate),
-		// A stalled handshake or reply is the oldest one, whereas an established outsider is worth keeping.
-		handshakes:             slotpool.Pool{EvictsOldest: true, SharesAmongPrefixes: true},
-		outsiders:              slotpool.Pool{SharesAmongPrefixes: true},
-		memberReplies:          slotpool.Pool{EvictsOldest: true},
-		outsiderReplies:        slotpool.Pool{EvictsOldest: true},
-		sources:                limiterTable[netip.Addr]{rate: SourceHandshakeRate, burst: sourceHandshakeBurst},
-		keys:                   limiterTable[chain.MemberKey]{rate: keyHandshakeRate, burst: keyHandshakeBurst},
-		memberAddressAnswers:   limiterTable[chain.MemberKey]{rate: addressAnswerRate, burst: addressAnswerBurst},
-		outsiderAddressAnswers: limiterTable[netip.Addr]{rate: addressAnswerRate, burst: addressAnswerBurst},
+		nonMemberReads: rate.NewLimiter(rate.Limit(limits.allNonMembersReadRate), limits.allNonMembersReadRate),
+		// A stalled handshake or reply is the oldest one, whereas an established non-member is worth keeping.
+		handshakes:              slotpool.Pool{EvictsOldest: true, SharesAmongPrefixes: true},
+		nonMembers:              slotpool.Pool{SharesAmongPrefixes: true},
+		memberReplies:           slotpool.Pool{EvictsOldest: true},
+		nonMemberReplies:        slotpool.Pool{EvictsOldest: true},
+		sources:                 limiterTable[netip.Addr]{rate: SourceHandshakeRate, burst: sourceHandshakeBurst},
+		keys:                    limiterTable[chain.MemberKey]{rate: keyHandshakeRate, burst: keyHandshakeBurst},
+		memberAddressAnswers:    limiterTable[chain.MemberKey]{rate: addressAnswerRate, burst: addressAnswerBurst},
+		nonMemberAddressAnswers: limiterTable[netip.Addr]{rate: addressAnswerRate, burst: addressAnswerBurst},
 	}
 	for reason := range a.warnings {
 		a.warnings[reason] = rate.NewLimiter(rate.Every(warningInterval), 3)
@@ -64,7 +64,7 @@ func (a *admission) admitAddressAnswer(c *connection) bool {
 	if c.isMember.Load() {
 		return a.memberAddressAnswers.getLimiter(c.peer).Allow()
 	}
-	return a.outsiderAddressAnswers.getLimiter(c.slot.Source).Allow()
+	return a.nonMemberAddressAnswers.getLimiter(c.slot.Source).Allow()
 }
 
 // limiterTable holds one token bucket per key, and starts over when it has too many.

@@ -20,7 +20,7 @@ type backlog struct {
 }
 
 // GetBacklog returns the bytes that are queued for peer alone, and their sum over its group: the
-// members or the outsiders.
+// members or the non-members.
 func (n *Network) GetBacklog(peer chain.MemberKey) (peerBytes, groupBytes int) {
 	c := n.getConnection(peer)
 	if c == nil {
@@ -52,7 +52,7 @@ func (n *Network) trimQueues() {
 	if n.untrimmedBytes.Load() >= trimIntervalBytes {
 		n.untrimmedBytes.Store(0)
 		n.trimGroup(true, n.limits.allMembersQueueBytes)
-		n.trimGroup(false, n.limits.allOutsidersQueueBytes)
+		n.trimGroup(false, n.limits.allNonMembersQueueBytes)
 	}
 }
 

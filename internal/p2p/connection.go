@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/p2p/reportcode"
 	"github.com/pico-markets/oracle/internal/support/slotpool"
 )
 
@@ -34,7 +35,11 @@ const (
 	framePong
 	frameDuplicateNotice
 	frameDuplicateRefusal
+	// frameReportEnd replaces frameBulkEnd in a message that package reportcode has coded.
+	frameReportEnd
 )
+
+func (k frameKind) endsBulk() bool { return k == frameBulkEnd || k == frameReportEnd }
 
 // readChunkBytes is the most that a peer can make the reader allocate without sending it.
 const readChunkBytes = 64 << 10
@@ -77,6 +82,13 @@ type connection struct {
 	flood     floodInterval
 	throttle  *readThrottle
 	sendOrder time.Duration
+	// reportDecoder belongs to the reader. expandedBytes is what it has added to the current frame.
+	reportDecoder reportcode.Decoder
+	expandedBytes int
+
+	// sentReport is the last message queued with frameReportEnd. sentReportMutex is locked before mutex.
+	sentReportMutex sync.Mutex
+	sentReport      *reportcode.Message
 
 	mutex      sync.Mutex
 	closeCause error
@@ -84,10 +96,10 @@ type connection struct {
 }
 
 func (n *Network) newConnection(conn net.Conn, peer chain.MemberKey, source netip.Addr) *connection {
-	c := &connection{network: n, peer: peer, closed: make(chan struct{}), finished: make(chan struct{})}
+	c := &connection{network: n, peer: peer, sentReport: noReport, closed: make(chan struct{}), finished: make(chan struct{})}
 	c.socket.initialize(conn)
 	c.slot = slotpool.Slot{Source: source, Evict: func() {
-		c.close(failureAdmission.wrap("all %d slots for outsiders are taken", n.limits.outsiderCount))
+		c.close(failureAdmission.wrap("all %d slots for non-members are taken", n.limits.nonMemberCount))
 	}}
 	return c
 }
@@ -96,7 +108,7 @@ func (c *connection) getLimits() *peerLimits {
 	if c.isMember.Load() {
 		return &c.network.limits.member
 	}
-	return &c.network.limits.outsider
+	return &c.network.limits.nonMember
 }
 
 // getMessageLimit returns the size of the largest message that needs no request.
@@ -151,10 +163,11 @@ func (c *connection) readMessages() error {
 		if err != nil {
 			return err
 		}
+		c.expandedBytes = 0
 		if err := c.readFrame(&buffers, kind, size); err != nil {
 			return err
 		}
-		if err := c.throttleRead(kind, size); err != nil {
+		if err := c.throttleRead(kind, size+c.expandedBytes); err != nil {
 			return err
 		}
 	}
@@ -162,20 +175,20 @@ func (c *connection) readMessages() error {
 
 // readFrame reads a payload of size bytes, and delivers the message that it completes.
 func (c *connection) readFrame(buffers *readBuffers, kind frameKind, size int) (err error) {
-	isBulk := kind == frameBulkPart || kind == frameBulkEnd
+	isBulk := kind == frameBulkPart || kind.endsBulk()
 	totalSize := size
 	if isBulk {
 		totalSize += len(buffers.bulk)
 	}
 	limit := c.getMessageLimit()
-	if isBulk && (buffers.reply != nil || totalSize > limit && c.replyCredits.Load() > 0) {
+	if isBulk && kind != frameReportEnd && (buffers.reply != nil || totalSize > limit && c.replyCredits.Load() > 0) {
 		return c.readReplyFrame(buffers, kind, size)
 	}
 	if totalSize > limit {
 		return failureOversized.wrap("message has at least %d bytes, the limit is %d", totalSize, limit)
 	}
 
-	if isWholeMessage := !isBulk || kind == frameBulkEnd && len(buffers.bulk) == 0; isWholeMessage {
+	if isWholeMessage := !isBulk || kind.endsBulk() && len(buffers.bulk) == 0; isWholeMessage {
 		payload := payloadPool.Get().(*[]byte)
 		defer payloadPool.Put(payload)
 		if *payload, err = c.readPayload((*payload)[:0], size); err != nil {
@@ -216,6 +229,8 @@ func (c *connection) deliver(kind frameKind, payload []byte) error {
 		c.network.config.Handler.Receive(c.peer, payload)
 		c.throttle.credit.addPause(startedAt, getMonotonicTime())
 		return nil
+	case frameReportEnd:
+		return c.deliverReport(payload)
 	case framePing:
 		return c.answerPing(payload)
 	case framePong:

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -67,6 +68,18 @@ func (n *Network) admitSession(ctx context.Context, c *connection, peerHello *he
 		}
 		unresponsive = existingConnection
 	}
+}
+
+// hasSameSigner compares the upper halves of two sessions, which are random for each process that holds a key. A separate signer counts
+// its sessions in the lower half, and revokes each before it grants the next.
+func hasSameSigner(firstSession, secondSession uint64) bool {
+	return firstSession>>32 == secondSession>>32
+}
+
+// supersedes reports whether c belongs to a later session of the signer of other, or is a later connection of the same session.
+func (c *connection) supersedes(other *connection) bool {
+	return hasSameSigner(c.session, other.session) &&
+		cmp.Or(cmp.Compare(c.session, other.session), cmp.Compare(c.generation, other.generation)) > 0
 }
 
 // refuseDuplicate tells each of the two processes about the other.

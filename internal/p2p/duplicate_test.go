@@ -99,7 +99,7 @@ func TestReplacementOfAClosedConnectionIsPingedToo(t *testing.T) {
 		}
 		n.connections = map[chain.MemberKey]*connection{peer: newClosedConnection()}
 		result := make(chan error, 1)
-		go func() { result <- n.admitSession(t.Context(), newClosedConnection(), &hello{session: 1}) }()
+		go func() { result <- n.admitSession(t.Context(), newClosedConnection(), &hello{session: 1 << 32}) }()
 		time.Sleep(10 * time.Millisecond)
 		replacement := newClosedConnection()
 		n.mutex.Lock()
@@ -134,5 +134,28 @@ func TestOriginalKeepsItsConnectionWhileItPingsACrashedProcess(t *testing.T) {
 			waitUntil(t, "the restarted member's report", func() bool { return node.GetPeers()[restarted.self].Duplicate != nil })
 			require.Equal(t, isRefused, node.GetPeers()[restarted.self].Duplicate.IsRefused)
 		}
+	}
+}
+
+// The earlier session still answers pings, as a node does that is cut off from its signer. Each side is the arbiter once.
+func TestLaterSessionOfOneSignerReplacesTheEarlierOne(t *testing.T) {
+	for id := range 2 {
+		member := startNode(t, 1-id, withLongAnswerTimeout)
+		startSession := func(session uint64) *testNode {
+			node := startNode(t, id, withAddresses(member), func(config *Config, _ *limits) { config.Session = session })
+			node.SetMesh(getKeys(0, 1))
+			return node
+		}
+		earlier := startSession(7<<32 + 1)
+		waitUntilConnected(t, member, earlier)
+		later := startSession(7<<32 + 2)
+		waitUntilConnected(t, member, later)
+		waitUntil(t, "the end of the earlier connection", func() bool { return !earlier.isConnected(member.self) })
+
+		otherSigner := startSession(8<<32 + 3)
+		waitUntil(t, "the refusal of another signer's node", func() bool { return otherSigner.GetPeers()[member.self].Duplicate != nil })
+		// The earlier session redials meanwhile.
+		require.Never(t, func() bool { return member.getConnectCount(later.self) > 2 }, 3*minRedialDelay, time.Millisecond)
+		require.Equal(t, uint64(7<<32+2), member.getConnection(later.self).session)
 	}
 }

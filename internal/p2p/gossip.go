@@ -21,7 +21,7 @@ const (
 	maxRequestInterval  = 16 * time.Second
 	requestFanout       = 2
 	formerPeerDialCount = 16
-	// maxRequestKeys keeps an answer within the size limit for outsiders.
+	// maxRequestKeys keeps an answer within the size limit for non-members.
 	maxRequestKeys = 256
 	// A request is a list of keys, each with the sequence of the record that the requester holds.
 	requestEntryBytes = len(chain.MemberKey{}) + 8

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -22,16 +23,34 @@ import (
 //  2. TLS 1.3 proves both keys. Certificates only carry a key; names and dates mean nothing.
 //  3. The side with the higher key sends a hello. The other side accepts the connection with its own.
 //
-// docs/transport.md has the specification.
+// docs/internals/transport.md has the specification.
 const preambleMagic = "PICO"
 
-func newCertificate(key *chain.PrivateKey) (tls.Certificate, error) {
-	template, privateKey := new(x509.Certificate), key.Ed25519()
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
+func newCertificate(key chain.Signer) (tls.Certificate, error) {
+	// No peer checks the issuer, and a separate signer signs no certificate.
+	issuerKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	template, privateKey := new(x509.Certificate), handshakeSigner{key}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), issuerKey)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("create the peer certificate: %w", err)
 	}
 	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: privateKey}, nil
+}
+
+// handshakeSigner implements crypto.Signer.
+type handshakeSigner struct{ key chain.Signer }
+
+func (s handshakeSigner) Public() crypto.PublicKey {
+	publicKey := s.key.PublicKey()
+	return ed25519.PublicKey(publicKey[:])
+}
+
+func (s handshakeSigner) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	signature := s.key.Sign(message)
+	if signature == (chain.Signature{}) {
+		return nil, errors.New("the signer has not signed the handshake")
+	}
+	return signature[:], nil
 }
 
 // admitHandshake runs on the accepting goroutine, and an eviction closes its socket before it returns.

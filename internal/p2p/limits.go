@@ -15,7 +15,7 @@ import (
 // MaxReplyBytes limits a message that the receiver asked for with Message.ExpectsLargeReply.
 const MaxReplyBytes = 6 << 20
 
-// frameCostBytes is charged per frame against the outsiders' shared read rate, so that it bounds the number of
+// frameCostBytes is charged per frame against the non-members' shared read rate, so that it bounds the number of
 // frames too: a small frame costs about as much CPU as this many bytes.
 const frameCostBytes = 8 << 10
 
@@ -32,19 +32,19 @@ type peerLimits struct {
 }
 
 type limits struct {
-	// member applies to peers in the mesh, outsider to all others.
-	member, outsider peerLimits
-	outsiderCount    int
+	// member applies to peers in the mesh, non-member to all others.
+	member, nonMember peerLimits
+	nonMemberCount    int
 	// These bound the queued messages that have one recipient, which are those that a peer can draw.
-	allMembersQueueBytes, allOutsidersQueueBytes int
-	// largeReplyCount bounds the outsiders that are sending more than their messageBytes.
+	allMembersQueueBytes, allNonMembersQueueBytes int
+	// largeReplyCount bounds the non-members that are sending more than their messageBytes.
 	largeReplyCount int
 	// allMembersReplyBytes bounds the unfinished messages of members that exceed their messageBytes.
 	allMembersReplyBytes int
-	// allOutsidersReadRate is shared, with a burst of one second.
-	allOutsidersReadRate int
+	// allNonMembersReadRate is shared, with a burst of one second.
+	allNonMembersReadRate int
 	// handshakeCount bounds unfinished inbound handshakes, in addition to one per peer in the mesh.
-	// With outsiderCount it must leave the store a part of the 512 files that the API does not use.
+	// With nonMemberCount it must leave the store a part of the 512 files that the API does not use.
 	handshakeCount   int
 	handshakeTimeout time.Duration
 	// writeTimeout is the time in which a peer must accept batchBytes. It exceeds the pauses that the protocol tolerates.
@@ -66,22 +66,22 @@ type limits struct {
 var defaultLimits = limits{
 	member: peerLimits{messageBytes: 128 << 10, messageBytesPerMember: 128, readRate: 512 << 10, readBurst: 4 << 20,
 		frameRate: 48, frameBurst: 128, queueBytes: 16 << 20, queueLength: 4 * chain.MaxMembers},
-	outsider: peerLimits{messageBytes: 128 << 10, readRate: 1 << 20, readBurst: 2 << 20, frameRate: 128, frameBurst: 256,
+	nonMember: peerLimits{messageBytes: 128 << 10, readRate: 1 << 20, readBurst: 2 << 20, frameRate: 128, frameBurst: 256,
 		queueBytes: 8 << 20, queueLength: 1024},
-	outsiderCount:          256,
-	allMembersQueueBytes:   12 << 20,
-	allOutsidersQueueBytes: 12 << 20,
-	largeReplyCount:        4,
-	allMembersReplyBytes:   8 << 20,
-	allOutsidersReadRate:   16 << 20,
-	handshakeCount:         128,
-	handshakeTimeout:       20 * time.Second,
-	writeTimeout:           20 * time.Second,
-	floodTimeout:           3 * time.Second,
-	monitorInterval:        2 * time.Second,
-	idleTimeout:            time.Second,
-	answerTimeout:          2 * time.Second,
-	proofBurst:             3,
+	nonMemberCount:          256,
+	allMembersQueueBytes:    12 << 20,
+	allNonMembersQueueBytes: 12 << 20,
+	largeReplyCount:         4,
+	allMembersReplyBytes:    8 << 20,
+	allNonMembersReadRate:   16 << 20,
+	handshakeCount:          128,
+	handshakeTimeout:        20 * time.Second,
+	writeTimeout:            20 * time.Second,
+	floodTimeout:            3 * time.Second,
+	monitorInterval:         2 * time.Second,
+	idleTimeout:             time.Second,
+	answerTimeout:           2 * time.Second,
+	proofBurst:              3,
 }
 
 // A member's rates grow by these amounts per round. An honest one sends about 12 frames of its own, and a

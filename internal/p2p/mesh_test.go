@@ -145,13 +145,13 @@ func TestHooksReceiveThePeerKey(t *testing.T) {
 	assert.Equal(t, map[string]chain.MemberKey{"dial": getKey(0), getKey(0).String(): getKey(1), getKey(1).String(): getKey(0)}, calls)
 }
 
-func TestNewcomersFindEachOtherThroughAMember(t *testing.T) {
+func TestNewMembersFindEachOtherThroughAMember(t *testing.T) {
 	member := startNode(t, 0)
 	first, second := startNode(t, 1, withAddresses(member)), startNode(t, 2, withAddresses(member))
 	first.SetMesh(getKeys(0))
 	second.SetMesh(getKeys(0))
-	waitUntil(t, "observers", func() bool { return member.GetStats().ConnectedOutsiders == 2 })
-	assert.Len(t, member.addresses.getRecords(), 1, "records of outsiders are not kept")
+	waitUntil(t, "observers", func() bool { return member.GetStats().ConnectedNonMembers == 2 })
+	assert.Len(t, member.addresses.getRecords(), 1, "records of non-members are not kept")
 
 	first.SetMesh(getKeys(0, 1, 2))
 	waitUntilConnected(t, member, first, second)
@@ -206,8 +206,8 @@ func TestInvalidAddressRecordClosesTheConnection(t *testing.T) {
 	assert.False(t, isKnown)
 }
 
-func TestOutsidersAndIdleHandshakesCannotCrowdOutAMember(t *testing.T) {
-	node := startNode(t, 0, func(_ *Config, limits *limits) { limits.outsiderCount, limits.handshakeCount = 2, 4 })
+func TestNonMembersAndIdleHandshakesCannotCrowdOutAMember(t *testing.T) {
+	node := startNode(t, 0, func(_ *Config, limits *limits) { limits.nonMemberCount, limits.handshakeCount = 2, 4 })
 	node.SetMesh(getKeys(0, 1))
 	for id := 2; id < 6; id++ {
 		startNode(t, id, withAddresses(node)).SetMesh(getKeys(0))
@@ -227,7 +227,7 @@ func TestOutsidersAndIdleHandshakesCannotCrowdOutAMember(t *testing.T) {
 	member := startNode(t, 1, withAddresses(node))
 	member.SetMesh(getKeys(0, 1))
 	waitUntilConnected(t, node, member)
-	waitUntil(t, "two outsiders", func() bool { return node.GetStats().ConnectedOutsiders == 2 })
+	waitUntil(t, "two non-members", func() bool { return node.GetStats().ConnectedNonMembers == 2 })
 }
 
 func TestLimiterTableSeparatesKeys(t *testing.T) {

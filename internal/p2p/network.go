@@ -35,8 +35,12 @@ type Handler interface {
 
 // Config holds a network's identity and dependencies.
 type Config struct {
-	Key       *chain.PrivateKey
-	NetworkID chain.Hash
+	Key chain.Signer
+	// Session, if not 0, is the ID of a separate signer's session; see hasSameSigner. The default is random.
+	Session uint64
+	// IsKeyTemporary keeps the address of Key out of the files.
+	IsKeyTemporary bool
+	NetworkID      chain.Hash
 	// Release is shown to the operators of the peers. It has at most 64 printable ASCII characters.
 	Release string
 	// Period is the positive duration of a round, which scales the read rates of members.
@@ -76,6 +80,9 @@ type Message struct {
 	// ExpectsLargeReply entitles each recipient to send one message of up to MaxReplyBytes. It must be
 	// bulk, and is discarded if the replies to later requests need its memory.
 	ExpectsLargeReply bool
+	// ReportPairCount is 0 unless Payload ends with a report of that many pairs. The message is then bulk, and travels
+	// as its differences from the last such message on each connection.
+	ReportPairCount int
 }
 
 // Network is one node's side of the mesh. Its methods are safe for concurrent use.
@@ -131,8 +138,9 @@ func startWithLimits(config Config, limits limits) (*Network, error) {
 	var session [8]byte
 	rand.Read(session[:])
 	n := &Network{
-		config: config, self: config.Key.PublicKey(), certificate: certificate, session: binary.BigEndian.Uint64(session[:]),
-		limits: limits, addresses: addresses, admission: newAdmission(limits), addressesNeeded: wakeup.New(),
+		config: config, self: config.Key.PublicKey(), certificate: certificate,
+		session: cmp.Or(config.Session, binary.BigEndian.Uint64(session[:])),
+		limits:  limits, addresses: addresses, admission: newAdmission(limits), addressesNeeded: wakeup.New(),
 		peersChanged: wakeup.New(), connections: map[chain.MemberKey]*connection{}, meshInitialized: make(chan struct{}),
 		duplicateReports: map[chain.MemberKey]*DuplicateReport{}, excludesRefusers: true,
 	}
@@ -155,7 +163,7 @@ func (n *Network) Close() {
 }
 
 // SetMesh replaces the peers that this node stays connected to, and that get a member's limits.
-// keys need not include this node. A peer that leaves the mesh stays connected as an outsider.
+// keys need not include this node. A peer that leaves the mesh stays connected as a non-member.
 func (n *Network) SetMesh(keys []chain.MemberKey) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -193,8 +201,8 @@ func (n *Network) SetMesh(keys []chain.MemberKey) {
 	n.peersChanged.Notify()
 }
 
-// register makes c the connection to its peer, unless a newer one exists, and starts it. If another
-// session holds the connection, and that is not replaceable, it returns that one and changes nothing.
+// register makes c the connection to its peer, unless a newer one exists, and starts it. If a session of another
+// signer holds the connection, and that is not replaceable, it returns that one and changes nothing.
 //
 // The side with the lower key arbitrates: it numbers connections as it accepts them, and the other
 // side keeps the highest number. So simultaneous dials converge on one connection, and a redial
@@ -202,7 +210,7 @@ func (n *Network) SetMesh(keys []chain.MemberKey) {
 func (n *Network) register(c, replaceable *connection) (existingConnection *connection, err error) {
 	n.mutex.Lock()
 	previous := n.connections[c.peer]
-	if previous != nil && previous != replaceable && previous.session != c.session {
+	if previous != nil && previous != replaceable && !hasSameSigner(previous.session, c.session) {
 		n.mutex.Unlock()
 		return previous, nil
 	}
@@ -210,14 +218,14 @@ func (n *Network) register(c, replaceable *connection) (existingConnection *conn
 		n.generation++
 		c.generation = n.generation
 	}
-	if n.ctx.Err() != nil || previous != nil && previous.session == c.session && previous.generation > c.generation {
+	if n.ctx.Err() != nil || previous != nil && previous.supersedes(c) {
 		n.mutex.Unlock()
 		return nil, errSuperseded
 	}
 	c.isMember.Store(n.mesh[c.peer] != nil)
 	if previous != nil {
 		previous.close(errSuperseded)
-		n.admission.outsiders.Release(&previous.slot)
+		n.admission.nonMembers.Release(&previous.slot)
 	}
 	c.registeredAt = time.Now()
 	n.connections[c.peer] = c
@@ -235,14 +243,14 @@ func (n *Network) register(c, replaceable *connection) (existingConnection *conn
 
 func (n *Network) isArbiter(peer chain.MemberKey) bool { return slices.Compare(n.self[:], peer[:]) < 0 }
 
-// updateMembership stores a member's address, and gives an outsider a slot or closes it. An
-// outsider's address lives only as long as its connection, so outsiders cannot grow the book.
+// updateMembership stores a member's address, and gives a non-member a slot or closes it. An
+// non-member's address lives only as long as its connection, so non-members cannot grow the book.
 func (n *Network) updateMembership(c *connection) {
 	if c.isMember.Load() {
 		n.addresses.put(&c.address)
-		n.admission.outsiders.Release(&c.slot)
+		n.admission.nonMembers.Release(&c.slot)
 	} else {
-		n.admission.outsiders.Acquire(&c.slot, n.limits.outsiderCount)
+		n.admission.nonMembers.Acquire(&c.slot, n.limits.nonMemberCount)
 	}
 }
 
@@ -264,7 +272,7 @@ func (n *Network) serve(c, previous *connection) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.connections[c.peer] == c {
-		n.admission.outsiders.Release(&c.slot)
+		n.admission.nonMembers.Release(&c.slot)
 		delete(n.connections, c.peer)
 		if d := n.mesh[c.peer]; d != nil {
 			d.record.release, d.record.lastAnswerAt, d.record.refusedVersion = c.release, time.Duration(c.receivedAt.Load()), 0

@@ -61,7 +61,7 @@ func (n *Network) GetPeers() map[chain.MemberKey]PeerStatus {
 	return peers
 }
 
-// updatePeerRecord keeps nothing about outsiders.
+// updatePeerRecord keeps nothing about non-members.
 func (n *Network) updatePeerRecord(peer chain.MemberKey, update func(*peerRecord)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -3,6 +3,8 @@ package p2p
 import (
 	"bytes"
 	"crypto/rand"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -54,4 +56,22 @@ func (c *connection) receivePong(nonce []byte) {
 		close(p.answered)
 		p.answered = nil
 	}
+}
+
+// PingIdleMembers pings each peer of the mesh that has been silent for idleTime, unless it already owes an answer.
+func (n *Network) PingIdleMembers(idleTime time.Duration) {
+	n.mutex.RLock()
+	connections := slices.Collect(maps.Values(n.connections))
+	n.mutex.RUnlock()
+	for _, c := range connections {
+		if c.isMember.Load() && getMonotonicTime()-time.Duration(c.receivedAt.Load()) >= idleTime && !c.ping.isOutstanding() {
+			c.sendPing()
+		}
+	}
+}
+
+func (p *pingState) isOutstanding() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.answered != nil
 }

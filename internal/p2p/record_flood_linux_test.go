@@ -62,16 +62,16 @@ func encodeFrame(kind frameKind, payload []byte) []byte {
 	return append(append(binary.BigEndian.AppendUint32(nil, uint32(kind)<<24|uint32(len(payload))), make([]byte, 8)...), payload...)
 }
 
-// connectWithEncoder completes the handshake of outsider with the node at address.
-func connectWithEncoder(t testing.TB, outsider *Network, address string) (net.Conn, *recordEncoder) {
+// connectWithEncoder completes the handshake of non-member with the node at address.
+func connectWithEncoder(t testing.TB, nonMember *Network, address string) (net.Conn, *recordEncoder) {
 	conn, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
-	_, err = conn.Write(append([]byte(preambleMagic), outsider.self[:]...))
+	_, err = conn.Write(append([]byte(preambleMagic), nonMember.self[:]...))
 	require.NoError(t, err)
 	var keyLog bytes.Buffer
 	tlsConn := tls.Client(conn,
-		&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{outsider.certificate}, KeyLogWriter: &keyLog})
+		&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{nonMember.certificate}, KeyLogWriter: &keyLog})
 	require.NoError(t, tlsConn.Handshake())
 	if tlsConn.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
 		t.Skip("the cipher suite is not TLS_AES_128_GCM_SHA256")
@@ -81,7 +81,7 @@ func connectWithEncoder(t testing.TB, outsider *Network, address string) (net.Co
 	require.NoError(t, err)
 	encoder := new(recordEncoder)
 	encoder.setSecret(secret)
-	encoder.appendRecord(contentApplicationData, encodeFrame(frameHello, outsider.newHello(1).encode()))
+	encoder.appendRecord(contentApplicationData, encodeFrame(frameHello, nonMember.newHello(1).encode()))
 	_, err = conn.Write(encoder.records)
 	require.NoError(t, err)
 	encoder.records = nil
@@ -95,12 +95,12 @@ func getProcessCPUTime(t testing.TB) time.Duration {
 }
 
 // It is not parallel, because it reads the CPU time of the process.
-func TestKeyUpdatesOfAnOutsiderAreRateLimited(t *testing.T) {
+func TestKeyUpdatesOfANonMemberAreRateLimited(t *testing.T) {
 	const duration = 2 * time.Second
 	node := startNode(t, 0)
 	node.SetMesh(getKeys(0, 1))
 	conn, encoder := connectWithEncoder(t, startNode(t, 9).Network, node.config.AdvertisedAddress)
-	// One message of 100 KiB is within every limit for an outsider.
+	// One message of 100 KiB is within every limit for a non-member.
 	for _, value := range encodeFrame(frameMessage, make([]byte, 100<<10)) {
 		for range keyUpdatesPerByte {
 			encoder.appendKeyUpdate()
@@ -112,7 +112,7 @@ func TestKeyUpdatesOfAnOutsiderAreRateLimited(t *testing.T) {
 	byteCount, _ := conn.Write(encoder.records)
 	time.Sleep(time.Until(start.Add(duration)))
 	require.Less(t, getProcessCPUTime(t)-initialCPUTime, duration/4,
-		"CPU time in %s for %d bytes of one outsider, whose limit is 1 MiB a second; failures: %v",
+		"CPU time in %s for %d bytes of one non-member, whose limit is 1 MiB a second; failures: %v",
 		duration, byteCount, node.GetStats().Failures)
 }
 

@@ -36,7 +36,7 @@ func (c *connection) newLargeReply(prefix []byte) *largeReply {
 	r.slot = slotpool.Slot{Evict: r.discard, RequestedAt: time.Duration(c.replyRequestedAt.Load())}
 	// Members share one source, so the oldest request is evicted and not the largest reply.
 	if !c.isMember.Load() {
-		r.pool, r.slot.Source = &c.network.admission.outsiderReplies, c.slot.Source
+		r.pool, r.slot.Source = &c.network.admission.nonMemberReplies, c.slot.Source
 	}
 	return r
 }

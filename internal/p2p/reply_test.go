@@ -56,7 +56,7 @@ func (f *replyFixture) sendFrame(peerIndex int, kind frameKind, size int) (sizes
 }
 
 func TestUnfinishedRepliesDisplaceOnlyThatOfTheOldestRequest(t *testing.T) {
-	for name, areMembers := range map[string]bool{"members": true, "outsiders": false} {
+	for name, areMembers := range map[string]bool{"members": true, "non-members": false} {
 		t.Run(name, func(t *testing.T) {
 			f := newReplyFixture(t, areMembers)
 			for _, peerIndex := range []int{2, 0, 1} {

@@ -21,6 +21,7 @@ func (n *Network) Send(messages ...Message) {
 		if message.IsBulk {
 			kind = frameBulkEnd
 		}
+		report, isShared := newReportSender(message), len(message.To) > 1
 		claimed = slices.Grow(claimed, max(0, len(message.To)-len(claimed)))
 		for _, key := range message.To {
 			c := n.connections[key]
@@ -31,7 +32,13 @@ func (n *Network) Send(messages ...Message) {
 				c.replyRequestedAt.Store(int64(getMonotonicTime()))
 				c.replyCredits.Add(1)
 			}
-			if c.enqueue(queuedFrame{frame{kind, message.Payload}, len(message.To) > 1}) {
+			var isClaimed bool
+			if report != nil {
+				isClaimed = report.enqueue(c, isShared)
+			} else {
+				isClaimed = c.enqueue(queuedFrame{frame{kind, message.Payload}, isShared})
+			}
+			if isClaimed {
 				c.sendOrder = c.clock.getRoundTrip()
 				claimed = append(claimed, c)
 			}
@@ -113,7 +120,7 @@ func (c *connection) enqueue(f queuedFrame) (isClaimed bool) {
 		return false
 	}
 	list := &q.urgent
-	if f.kind == frameBulkEnd {
+	if f.kind.endsBulk() {
 		list = &q.bulk
 	}
 	list.frames, q.bytes = append(list.frames, f), q.bytes+len(f.payload)
@@ -199,7 +206,7 @@ func (c *connection) encryptBatch(buffers *writeBuffers, now time.Duration) {
 		if !ok {
 			break
 		}
-		if plaintext = c.appendFrame(plaintext, f.frame, now); f.kind == frameMessage || f.kind == frameBulkEnd {
+		if plaintext = c.appendFrame(plaintext, f.frame, now); f.kind == frameMessage || f.kind.endsBulk() {
 			messageCount++
 		}
 	}

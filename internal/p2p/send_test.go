@@ -73,12 +73,12 @@ func TestOversizedMessageClosesTheConnection(t *testing.T) {
 		isSolicited  bool
 		allowedBytes int
 	}{
-		"member":   {getKeys(1), false, defaultLimits.member.messageBytes},
-		"outsider": {nil, false, defaultLimits.outsider.messageBytes},
-		"reply":    {nil, true, MaxReplyBytes},
+		"member":     {getKeys(1), false, defaultLimits.member.messageBytes},
+		"non-member": {nil, false, defaultLimits.nonMember.messageBytes},
+		"reply":      {nil, true, MaxReplyBytes},
 	} {
 		t.Run(name, func(t *testing.T) {
-			receiver, sender := startPair(t, func(_ *Config, limits *limits) { limits.outsider.readRate = 1 << 30 })
+			receiver, sender := startPair(t, func(_ *Config, limits *limits) { limits.nonMember.readRate = 1 << 30 })
 			receiver.SetMesh(test.mesh)
 			for extraBytes := range 2 {
 				receiver.Send(Message{To: getKeys(1), ExpectsLargeReply: test.isSolicited})
@@ -129,17 +129,17 @@ func TestPeerThatStopsReadingIsClosedAndDelaysNobody(t *testing.T) {
 	}
 }
 
-func TestOutsidersShareOneQueueBudget(t *testing.T) {
-	server := startNode(t, 0, func(_ *Config, limits *limits) { limits.allOutsidersQueueBytes = 8 << 20 })
+func TestNonMembersShareOneQueueBudget(t *testing.T) {
+	server := startNode(t, 0, func(_ *Config, limits *limits) { limits.allNonMembersQueueBytes = 8 << 20 })
 	for id := 1; id <= 2; id++ {
-		outsider := startNode(t, id, withAddresses(server), allowLargeMessages)
-		outsider.SetMesh(getKeys(0))
-		waitUntilConnected(t, server, outsider)
-		outsider.blockReads()
+		nonMember := startNode(t, id, withAddresses(server), allowLargeMessages)
+		nonMember.SetMesh(getKeys(0))
+		waitUntilConnected(t, server, nonMember)
+		nonMember.blockReads()
 		// Reading a large message would grow the kernel's receive buffer until it holds the backlog.
-		server.sendTo(outsider, []byte("blocks the reader"))
+		server.sendTo(nonMember, []byte("blocks the reader"))
 		for range 7 {
-			server.sendTo(outsider, make([]byte, 1<<20))
+			server.sendTo(nonMember, make([]byte, 1<<20))
 		}
 	}
 	server.waitForFailure(failureQueueOverflow)
@@ -178,23 +178,23 @@ func TestMembersShareOneBudgetForMessagesWithOneRecipient(t *testing.T) {
 	assert.True(t, server.isConnected(getKey(2)), "the newer backlog stays")
 }
 
-func TestSmallMessagesCountTowardTheOutsidersQueueBudget(t *testing.T) {
+func TestSmallMessagesCountTowardTheNonMembersQueueBudget(t *testing.T) {
 	payload := make([]byte, batchBytes)
-	for name, send := range map[string]func(server, outsider *testNode){
-		"message": func(server, outsider *testNode) { server.sendTo(outsider, payload) },
-		"frame": func(server, outsider *testNode) {
-			if c := server.getConnection(outsider.self); c != nil {
+	for name, send := range map[string]func(server, nonMember *testNode){
+		"message": func(server, nonMember *testNode) { server.sendTo(nonMember, payload) },
+		"frame": func(server, nonMember *testNode) {
+			if c := server.getConnection(nonMember.self); c != nil {
 				c.send(frame{frameMessage, payload})
 			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			server, outsider := startPair(t, func(_ *Config, limits *limits) { limits.allOutsidersQueueBytes = 1 << 20 })
+			server, nonMember := startPair(t, func(_ *Config, limits *limits) { limits.allNonMembersQueueBytes = 1 << 20 })
 			server.SetMesh(nil)
-			outsider.blockReads()
+			nonMember.blockReads()
 			// The total stays below the limit of one connection.
 			for range (7 << 20) / len(payload) {
-				send(server, outsider)
+				send(server, nonMember)
 			}
 			server.waitForFailure(failureQueueOverflow)
 		})
@@ -279,7 +279,7 @@ func TestReadRateIsLimitedWithoutLoss(t *testing.T) {
 		"member": {getKeys(0), func(_ *Config, limits *limits) {
 			limits.member.readRate, limits.member.readBurst, limits.member.frameBurst = 100, 100, frameCount
 		}},
-		"all outsiders": {nil, func(_ *Config, limits *limits) { limits.allOutsidersReadRate = readRate }},
+		"all non-members": {nil, func(_ *Config, limits *limits) { limits.allNonMembersReadRate = readRate }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			sender, receiver := startPair(t, test.configure)
@@ -295,10 +295,10 @@ func TestReadRateIsLimitedWithoutLoss(t *testing.T) {
 }
 
 // Otherwise each reconnection would add a frame to that debt, without a bound.
-func TestNewOutsiderAddsNothingToADebtOfTheSharedReadRate(t *testing.T) {
+func TestNewNonMemberAddsNothingToADebtOfTheSharedReadRate(t *testing.T) {
 	const debtSeconds = 600
 	receiver := startNode(t, 0)
-	limiter, startedAt := receiver.admission.outsiderReads, time.Now()
+	limiter, startedAt := receiver.admission.nonMemberReads, time.Now()
 	for range debtSeconds {
 		limiter.ReserveN(startedAt, limiter.Burst())
 	}

@@ -22,7 +22,7 @@ type socket struct {
 
 	mutex       sync.Mutex
 	isBuffering bool
-	isLent      bool
+	isBorrowed  bool
 	buffer      []byte
 }
 
@@ -40,14 +40,14 @@ func (s *socket) startBuffering() { s.isBuffering = true }
 func (s *socket) lendBuffer(buffer []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.buffer, s.isLent = buffer, true
+	s.buffer, s.isBorrowed = buffer, true
 }
 
 func (s *socket) takeBuffer() []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	buffer := s.buffer
-	s.buffer, s.isLent = nil, false
+	s.buffer, s.isBorrowed = nil, false
 	return buffer
 }
 
@@ -58,7 +58,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isLent {
+	if !s.isBorrowed {
 		return 0, errors.New("TLS record outside a batch")
 	}
 	s.buffer = append(s.buffer, data...)

@@ -13,7 +13,7 @@ type counters struct {
 
 // Stats is a snapshot of a network's counters. Bytes are frames, without TLS and TCP overhead.
 type Stats struct {
-	MeshSize, ConnectedMembers, ConnectedOutsiders           int
+	MeshSize, ConnectedMembers, ConnectedNonMembers          int
 	SentMessages, SentBytes, ReceivedMessages, ReceivedBytes uint64
 	// Failures counts refused and closed connections by a few fixed reasons.
 	Failures map[string]uint64
@@ -35,7 +35,7 @@ func (n *Network) GetStats() Stats {
 	now := getMonotonicTime()
 	for _, c := range n.connections {
 		if !c.isMember.Load() {
-			stats.ConnectedOutsiders++
+			stats.ConnectedNonMembers++
 		} else if !c.isUnresponsive(now) {
 			stats.ConnectedMembers++
 		}

@@ -23,13 +23,13 @@ type ReadLimits struct {
 	FloodTimeout time.Duration
 }
 
-// GetReadLimits returns the limits that a node with meshSize peers applies to a member or an outsider.
+// GetReadLimits returns the limits that a node with meshSize peers applies to a member or a non-member.
 func GetReadLimits(period time.Duration, meshSize int, isMember bool) ReadLimits {
 	all := newLimits(period)
 	if isMember {
 		return all.getReadLimits(&all.member, meshSize)
 	}
-	return all.getReadLimits(&all.outsider, meshSize)
+	return all.getReadLimits(&all.nonMember, meshSize)
 }
 
 func (l *limits) getReadLimits(peer *peerLimits, meshSize int) ReadLimits {
@@ -51,7 +51,7 @@ type readThrottle struct {
 	credit        backlogCredit
 }
 
-// getThrottle returns the token buckets of a peer in the mesh, or new ones for an outsider.
+// getThrottle returns the token buckets of a peer in the mesh, or new ones for a non-member.
 func (n *Network) getThrottle(peer chain.MemberKey) *readThrottle {
 	if d := n.getDialer(peer); d != nil {
 		return &d.throttle
@@ -66,13 +66,13 @@ func (n *Network) ExemptReply(peer chain.MemberKey) {
 	}
 }
 
-// waitForSharedReadRate delays an outsider's first read by the debt of all outsiders. A frame is charged after it is read,
-// so that debt is then at most one frame per slot, however often outsiders reconnect.
+// waitForSharedReadRate delays a non-member's first read by the debt of all non-members. A frame is charged after it is read,
+// so that debt is then at most one frame per slot, however often non-members reconnect.
 func (c *connection) waitForSharedReadRate() error {
 	if c.isMember.Load() {
 		return nil
 	}
-	return c.sleepUnlessClosed(reserveTokens(c.network.admission.outsiderReads, time.Now(), 0))
+	return c.sleepUnlessClosed(reserveTokens(c.network.admission.nonMemberReads, time.Now(), 0))
 }
 
 // throttleRead delays the next read while the peer exceeds a rate, which pushes back on the sender
@@ -96,7 +96,7 @@ func (c *connection) throttleRead(kind frameKind, size int) error {
 	now := time.Now()
 	delay := reserveTokens(t.frames, now, 1)
 	if !c.isMember.Load() {
-		delay = max(delay, reserveTokens(c.network.admission.outsiderReads, now, size+frameCostBytes))
+		delay = max(delay, reserveTokens(c.network.admission.nonMemberReads, now, size+frameCostBytes))
 	} else if timeout := c.network.limits.floodTimeout; delay > 0 && c.flood.addDelay(getMonotonicTime(), delay) > timeout {
 		return failureFlood.wrap("the peer has exceeded its frame rate for %s", timeout)
 	}

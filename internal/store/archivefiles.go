@@ -74,13 +74,13 @@ type partKey struct {
 	part    uint64
 }
 
-// newPartCache requires a positive capacity.
+// newPartCache returns an empty cache of at most capacity parts. capacity must be positive.
 func newPartCache[T any](capacity int) partCache[T] {
 	cache, _ := lru.New[partKey, T](capacity)
 	return partCache[T]{cache}
 }
 
-// getPart calls read unless the part is cached.
+// getPart returns a part of file from the cache, or else from read. It caches only a successful read.
 func (c partCache[T]) getPart(file archiveFile, part uint64, read func() (T, error)) (value T, err error) {
 	value, isCached := c.Get(partKey{file.version, part})
 	if !isCached {

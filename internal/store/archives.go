@@ -38,14 +38,14 @@ func newArchiveCaches() archiveCaches {
 	}
 }
 
-// purge makes later reads find damage that the disk has suffered since.
+// purge empties the caches, so that later reads find any new damage on the disk.
 func (c archiveCaches) purge() {
 	c.directories.Purge()
 	c.headers.Purge()
 	c.results.Purge()
 }
 
-// An archive is named after its span of indexes, of which it can lack some.
+// getArchiveName returns the file name of the archive of span. The archive can lack some indexes of span.
 func getArchiveName(span indexRange) string {
 	return fmt.Sprintf(archiveNameFormat, span.First, span.Last)
 }

@@ -16,8 +16,8 @@ type arrival struct {
 // GetTimeSinceArrival returns a lower bound of the age of every stored round.
 func (s *Store) GetTimeSinceArrival() time.Duration { return s.options.Now().Sub(s.arrival.Load().At) }
 
-// recordArrival precedes the append of header's round. Only a round that is dated in the future enters the manifest:
-// any other's timestamp shows its age after a restart.
+// recordArrival returns the arrival of header's round, and must precede its append. Only the arrival of a round that is dated in the
+// future enters the manifest: the timestamp of any other round shows its age after a restart.
 func (s *Store) recordArrival(header *chain.Header) (*arrival, error) {
 	genesis := s.options.Genesis
 	recorded := &arrival{header.Hash(), s.options.Now()}

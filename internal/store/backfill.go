@@ -125,7 +125,8 @@ func (s *Store) storeNamedCommittees(rounds []*chain.Round, committees []*chain.
 	return nil
 }
 
-// storeLinkedRounds leaves intact records of the same rounds alone, so that a torn write harms none. It requires repairMutex.
+// storeLinkedRounds durably stores consecutive, verified rounds of the chain, and their leaves. It does not rewrite an intact record
+// of the same round, which a torn write could damage. It requires repairMutex.
 func (s *Store) storeLinkedRounds(rounds []*chain.Round) error {
 	records, err := s.newRecords(nil, rounds)
 	if err != nil {

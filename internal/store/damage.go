@@ -2,7 +2,8 @@ package store
 
 import "errors"
 
-// reportDamage logs one line for each run. It ignores the rounds that a concurrent Truncate has removed.
+// reportDamage marks the round at index as damaged, and signals DamageFound. It logs one line for each run of damaged rounds, and
+// ignores a round that a concurrent Truncate has removed.
 func (s *Store) reportDamage(index uint64, cause error) {
 	if index > s.tip.Load().index() || !s.damage.add(index) {
 		return
@@ -15,6 +16,9 @@ func (s *Store) reportDamage(index uint64, cause error) {
 
 // DamageFound holds a signal, for one receiver, once ListGaps, FindMissingHistory or TakeDamagedTranscripts has a new entry.
 func (s *Store) DamageFound() <-chan struct{} { return s.damageFound }
+
+// HasDamagedRounds reports whether known damage awaits repair. Unlike DamagedHeights it reads no file, so a hung disk cannot block it.
+func (s *Store) HasDamagedRounds() bool { return len(s.damage.list()) > 0 }
 
 // DamagedHeights returns the FirstHeight of each entry of ListGaps that is damaged.
 func (s *Store) DamagedHeights() (heights []uint64) {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/pico-markets/oracle/internal/store/disk"
 	"github.com/pico-markets/oracle/internal/store/hashtree"
@@ -75,3 +76,9 @@ var (
 
 // errUnlinkedBeforeGap is the ErrMissing of an intact record whose leaf only a peer can supply.
 var errUnlinkedBeforeGap = fmt.Errorf("the header that links it to the newest stored round %w", ErrMissing)
+
+// isLost reports whether err is about missing or damaged data, as opposed to a failing system call.
+func isLost(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) }
+
+// isIrrecoverable is isLost without I/O errors, after which the data may be readable again.
+func isIrrecoverable(err error) bool { return isLost(err) && !errors.Is(err, syscall.EIO) }

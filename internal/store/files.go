@@ -26,7 +26,8 @@ type fileWriter struct {
 	syncFile           func(*os.File) error
 }
 
-// newFileWriter removes only its own leftovers, because the data directory may be one with an unrelated tmp.
+// newFileWriter returns a writer that prepares files in temporaryDirectory, and removes the temporary files of earlier processes
+// there. Other files stay, because the data directory may have had an unrelated tmp.
 func newFileWriter(temporaryDirectory string, syncFile func(*os.File) error) (*fileWriter, error) {
 	if err := disk.MakeDirectory(temporaryDirectory); err != nil {
 		return nil, err
@@ -40,9 +41,9 @@ func newFileWriter(temporaryDirectory string, syncFile func(*os.File) error) (*f
 	return &fileWriter{temporaryDirectory: temporaryDirectory, syncFile: syncFile}, err
 }
 
-// writeSyncedFile replaces path with one frame, and returns once it is durable.
-func (w *fileWriter) writeSyncedFile(path string, payload []byte) error {
-	temporaryPath, err := w.prepareFile(func(file *os.File) error { return disk.WriteFrame(file, payload) })
+// writeSyncedFile replaces path with one frame of the concatenated parts, and returns once it is durable.
+func (w *fileWriter) writeSyncedFile(path string, parts ...[]byte) error {
+	temporaryPath, err := w.prepareFile(func(file *os.File) error { return disk.WriteFrame(file, parts...) })
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func (s *Store) prepareForkReserve() error {
 	return s.files.writeSyncedFile(s.getForkReservePath(), padToReserve(nil))
 }
 
-// writeFork requires forks.writeMutex.
+// writeFork durably stores fork, in the reserve if a new file cannot be written. It requires forks.writeMutex.
 func (s *Store) writeFork(fork *ForkError) error {
 	payload, err := json.Marshal(fork)
 	if err != nil {

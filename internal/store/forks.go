@@ -71,7 +71,7 @@ func (s *Store) RecordFork(other *chain.Round) error {
 	if isDropped || chain.CheckSameChain(&sameRound.Header, header) == nil {
 		return nil
 	}
-	stored := s.findRival(sameRound, other)
+	stored := s.findConflictingRound(sameRound, other)
 	if stored == nil {
 		return fmt.Errorf("round %d follows a restart, and %w", header.Round, ErrConflict)
 	}
@@ -85,9 +85,9 @@ func (s *Store) RecordFork(other *chain.Round) error {
 	return s.saveFork(stored, other)
 }
 
-// findRival returns the stored round whose certificate proves a fork beside that of other, which contradicts sameRound.
+// findConflictingRound returns the stored round whose certificate proves a fork beside that of other, which contradicts sameRound.
 // It returns nil if other follows a restart that drops the stored rounds.
-func (s *Store) findRival(sameRound, other *chain.Round) *chain.Round {
+func (s *Store) findConflictingRound(sameRound, other *chain.Round) *chain.Round {
 	header := &other.Header
 	if isDroppedBy(sameRound, other) {
 		// A committee cannot drop its own handover.
@@ -191,7 +191,8 @@ func (s *Store) checkKeysUnexpired(committeeHash chain.Hash, activeAtMs int64) e
 	return nil
 }
 
-// saveFork raises the alarm even if the write fails.
+// saveFork raises the alarm for two verified rounds that contradict each other, even if the write of their proof fails. It returns
+// nil if a restart separates the rounds, or if an operator has resolved the fork.
 func (s *Store) saveFork(stored, conflicting *chain.Round) error {
 	fork := &ForkError{chain.NewCertifiedHeader(stored), chain.NewCertifiedHeader(conflicting)}
 	path := s.getForkPath(&conflicting.Header)
@@ -234,7 +235,7 @@ func (s *Store) wakeReaders() {
 	s.publishTip(*s.tip.Load())
 }
 
-// loadForks fails on a damaged file, because skipping it would clear the alarm.
+// loadForks reads the unresolved forks. It fails on a damaged file, because skipping that file would clear the alarm.
 func (s *Store) loadForks() error {
 	directory := filepath.Join(s.directory, forksDirectoryName)
 	entries, err := os.ReadDir(directory)

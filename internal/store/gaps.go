@@ -58,6 +58,21 @@ func (s *Store) ListGaps() (gaps []Gap) {
 	return gaps
 }
 
+// FindGapStart returns the first height of a run of rounds that contains height, if those are missing or no hash links them.
+// Otherwise it returns height. It does no I/O.
+func (s *Store) FindGapStart(height uint64) uint64 {
+	first, runs := height/2, s.missingLeaves.list()
+	for _, skipped := range s.tip.Load().gaps {
+		runs = append(slices.Clip(runs), skipped.indexRange)
+	}
+	for _, run := range runs {
+		if run.contains(height / 2) {
+			first = min(first, run.First)
+		}
+	}
+	return 2 * first
+}
+
 // FirstHeight returns the height of the oldest stored round: 2, unless the rounds before a checkpoint are missing.
 func (s *Store) FirstHeight() uint64 { return 2 * (s.tip.Load().getLeadingGap().Last + 1) }
 
@@ -99,7 +114,7 @@ func (s *Store) StartAt(round *chain.Round) error {
 		return fmt.Errorf("checkpoint at height %d of network %s %w, which has height %d of network %s",
 			header.Height, header.NetworkID, ErrConflict, current.header.Height, current.header.NetworkID)
 	}
-	return s.appendAfterGap(current, round, chain.HistoryProof{})
+	return s.appendAfterGap(current, round, nil)
 }
 
 // JumpTo makes a later round the newest one of a store that is not empty. The rounds in between are ErrMissing.
@@ -107,6 +122,18 @@ func (s *Store) StartAt(round *chain.Round) error {
 // and must show the store's newest header in the history of round. For another branch, the error wraps chain.ErrNotAncestor.
 // handovers are the verified ones in between, whose committees are stored. No reader sees round without them.
 func (s *Store) JumpTo(round *chain.Round, proof chain.HistoryProof, handovers ...chain.CertifiedHeader) error {
+	return s.jump(round, &proof, handovers)
+}
+
+// JumpWithoutProof is JumpTo for a round that no known hashes link to the store, which may be empty. The round can be the base of a
+// restart. If its incarnation differs from that of the newest stored round, a restart may have dropped any stored round.
+// Those are then ErrMissing until PutHistoryWindow or Backfill links them.
+func (s *Store) JumpWithoutProof(round *chain.Round, handovers ...chain.CertifiedHeader) error {
+	defer s.revision.Add(1)
+	return s.jump(round, nil, handovers)
+}
+
+func (s *Store) jump(round *chain.Round, proof *chain.HistoryProof, handovers []chain.CertifiedHeader) error {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
 	s.appendMutex.Lock()
@@ -115,10 +142,7 @@ func (s *Store) JumpTo(round *chain.Round, proof chain.HistoryProof, handovers .
 	if header.Height <= current.header.Height {
 		return s.classifyOldHeader(header)
 	}
-	_, err := header.VerifyAncestor(current.header, proof)
-	if err == nil && !round.IsCertified() {
-		err = chain.ErrUncertified
-	}
+	err := checkJump(current.header, round, proof)
 	for index := 0; err == nil && index < len(handovers); index++ {
 		err = s.writeHandover(&handovers[index])
 	}
@@ -128,9 +152,42 @@ func (s *Store) JumpTo(round *chain.Round, proof chain.HistoryProof, handovers .
 	return s.appendAfterGap(current, round, proof)
 }
 
-// appendAfterGap requires appendMutex. If the store has a newest round, it also requires repairMutex,
-// and proof is the verified one of that round.
-func (s *Store) appendAfterGap(current *tip, round *chain.Round, proof chain.HistoryProof) error {
+// checkJump checks that round can follow newest. proof may be nil.
+func checkJump(newest *chain.Header, round *chain.Round, proof *chain.HistoryProof) error {
+	header := &round.Header
+	if proof != nil {
+		_, err := header.VerifyAncestor(newest, *proof)
+		if err == nil && !round.IsCertified() {
+			return chain.ErrUncertified
+		}
+		return err
+	}
+	if header.NetworkID != newest.NetworkID || header.Height <= newest.Height+2 || header.Incarnation < newest.Incarnation {
+		return fmt.Errorf("height %d of incarnation %d %w, which has height %d of incarnation %d",
+			header.Height, header.Incarnation, ErrConflict, newest.Height, newest.Incarnation)
+	}
+	return nil
+}
+
+// linkAcrossGap durably stores the hashes that link the rounds up to current to next. proof is verified, or nil.
+func (s *Store) linkAcrossGap(current *tip, next *chain.Header, proof *chain.HistoryProof) (err error) {
+	switch newest := current.header; {
+	case proof != nil:
+		err = s.tree.WriteProof(next.HistorySize(), newest.HistorySize(), proof.Leaf, proof.Path)
+	// The rounds of one incarnation form one chain.
+	case next.Incarnation == newest.Incarnation:
+		err = s.tree.WriteLeaves(newest.HistorySize(), []chain.Hash{chain.HashHistoryLeaf(newest.Hash(), false)})
+	default:
+		s.missingLeaves.addRange(indexRange{1, current.index()})
+		_, err = s.tree.Truncate(0)
+	}
+	// No stored round can restore these hashes after a crash.
+	return cmp.Or(err, s.tree.Sync())
+}
+
+// appendAfterGap durably stores round as the newest one, and records the rounds between current and round as a gap. It requires
+// appendMutex. If the store has a newest round, it also requires repairMutex, and proof is the verified proof of that round, or nil.
+func (s *Store) appendAfterGap(current *tip, round *chain.Round, proof *chain.HistoryProof) error {
 	next, skipped := *current, newGap(current.index()+1, &round.Header)
 	if skipped.isEmpty() {
 		return s.extendTip(next, []*chain.Round{round})
@@ -139,10 +196,13 @@ func (s *Store) appendAfterGap(current *tip, round *chain.Round, proof chain.His
 	// A failed append can have left hashes beyond the tree.
 	_, err := s.tree.Truncate(current.header.HistorySize())
 	if err == nil && current.record != nil {
-		// No stored round can restore these hashes after a crash.
-		err = cmp.Or(s.tree.WriteProof(round.Header.HistorySize(), current.header.HistorySize(), proof.Leaf, proof.Path), s.tree.Sync())
+		err = s.linkAcrossGap(current, &round.Header, proof)
 	}
 	next.record, next.gaps = nil, append(slices.Clip(current.gaps), skipped)
+	if proof == nil && round.Header.Incarnation != current.header.Incarnation {
+		// That round is hidden now, and round may have no certificate of its own to replace it.
+		next.certified = nil
+	}
 	if err == nil {
 		err = s.updateManifest(func(m *manifest) {
 			m.Gaps, m.SyncedLeafCount, m.MissingLeaves = next.gaps, current.index(), s.missingLeaves.list()

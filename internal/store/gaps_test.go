@@ -59,6 +59,26 @@ func TestJumpRequiresACertifiedDescendant(t *testing.T) {
 	require.Empty(t, f.store.ListGaps())
 }
 
+// A peer that lags further than this node did must get its jump, although nobody may hold the rounds of the gap.
+func TestGapLeavesEveryStoredRoundProvable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for range 3 {
+		f.appendRounds(make([]chaintest.Options, 3)...)
+		f.buildRounds(10)
+		f.jumpToNewest()
+	}
+	f.appendRounds(make([]chaintest.Options, 2)...)
+	treeSize := f.store.LatestHeader().HistorySize()
+	for index := range treeSize {
+		if position := index % 13; position < 3 || position == 12 {
+			proof, err := f.store.ProveHistory(treeSize, index)
+			require.NoError(t, err, "leaf %d", index)
+			require.Equal(t, f.buildProof(treeSize, index), proof)
+		}
+	}
+}
+
 func TestBackfillRejectsEveryForgedPart(t *testing.T) {
 	t.Parallel()
 	f, branch := newGapFixture(t), newFixture(t)

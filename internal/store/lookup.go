@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sort"
 
@@ -190,120 +189,6 @@ func (s *Store) searchTime(current *tip, stored indexRange, timeMs int64) (*chai
 		}
 	}
 	return found, nil
-}
-
-// LastPriced returns the newest round up to the stored one at height in which a normalized pair has a price, usually in two reads.
-// It searches one listing: that at height, or the last one of a former pair. The error is ErrNotFound if the committee at height
-// names no such listing or that has no price, or one of those of Round.
-func (s *Store) LastPriced(pair string, height uint64) (*chain.Round, error) {
-	for index := height / 2; ; {
-		stored, err := s.getRecord(s.tip.Load(), index)
-		if err != nil {
-			return nil, err
-		}
-		committee, err := s.getResultCommittee(stored.round)
-		if isLost(err) {
-			return nil, fmt.Errorf("the committee at height %d: %w", 2*index, ErrDamaged)
-		} else if err != nil {
-			return nil, err
-		}
-		index = 0
-		switch pairIndex := committee.FindPair(pair); {
-		case pairIndex < 0:
-			if index, err = s.findListingEnd(committee.FindFormerPair(pair)); err != nil {
-				return nil, err
-			}
-		case stored.round.Results[pairIndex].IsPriced():
-			return s.requireCertified(stored.round)
-		case stored.round.Results[pairIndex].LastPricedRound != 0:
-			return s.Round(stored.round.Results[pairIndex].LastPricedRound)
-		case stored.round.Header.FormatVersion == chain.Format1:
-			if index, err = s.findFormat1PriceIndex(stored, committee, pairIndex); err != nil {
-				return nil, err
-			}
-		}
-		if index == 0 {
-			return nil, fmt.Errorf("price of %.50q up to round %d: %w", pair, stored.round.Header.Round, ErrNotFound)
-		}
-	}
-}
-
-// findListingEnd returns the index of the last round that lists former, or 0 if former is nil.
-func (s *Store) findListingEnd(former *chain.FormerPair) (uint64, error) {
-	if former == nil {
-		return 0, nil
-	}
-	handovers, err := s.ListHandovers(former.CommitteeHash, 1)
-	if len(handovers) == 0 {
-		return 0, fmt.Errorf("the last round of %s: %w", former.Pair, cmp.Or(err, ErrNotPublished))
-	}
-	return handovers[0].Height / 2, nil
-}
-
-// getFirstIntactRecord reads the headerPart.
-func (s *Store) getFirstIntactRecord(current *tip, indexes []uint64) (stored *record, err error) {
-	for _, index := range indexes {
-		stored, err = s.getRecordPart(current, index, headerPart)
-		if !errors.Is(err, ErrDamaged) {
-			break
-		}
-	}
-	return stored, err
-}
-
-func (s *Store) getRecord(current *tip, index uint64) (*record, error) {
-	return s.getRecordPart(current, index, wholeRecord)
-}
-
-// getRecordPart is readCheckedRecord that reports damage.
-func (s *Store) getRecordPart(current *tip, index uint64, part recordPart) (*record, error) {
-	stored, err := s.readCheckedRecord(current, index, part)
-	if isRecordDamage(err) {
-		s.reportDamage(index, err)
-	}
-	return stored, err
-}
-
-// readCheckedRecord returns the record at index only if its leaf shows that it is in the chain.
-func (s *Store) readCheckedRecord(current *tip, index uint64, part recordPart) (*record, error) {
-	stored, err := s.readUncheckedRecord(current, index, part)
-	if err != nil || stored == current.record {
-		return stored, err
-	}
-	err = s.reportTreeError(s.checkLeaf(&stored.round.Header))
-	if current.header.FormatVersion == chain.Format1 {
-		err = s.applyFormat1LinkRule(index, err)
-	}
-	if errors.Is(err, ErrHistoryMissing) {
-		err = errUnlinked
-		if len(current.gaps) > 0 && index < current.gaps[len(current.gaps)-1].First {
-			err = errUnlinkedBeforeGap
-		}
-	}
-	if err != nil {
-		return nil, fmt.Errorf("round at height %d: %w", 2*index, err)
-	}
-	return stored, nil
-}
-
-func (s *Store) readUncheckedRecord(current *tip, index uint64, part recordPart) (*record, error) {
-	switch position := current.findGap(index); {
-	case index == 0 || index > current.index():
-		return nil, fmt.Errorf("round at height %d: %w, the newest has height %d", 2*index, ErrNotPublished, current.header.Height)
-	case position >= 0:
-		return nil, fmt.Errorf("round at height %d %w", 2*index, current.gaps[position].getError())
-	case index == current.index():
-		return current.record, nil
-	}
-	stored, err := s.segments.readRecordPart(index, part)
-	if leading := s.tip.Load().getLeadingGap(); err != nil && leading.contains(index) {
-		// The round was pruned during the read.
-		err = fmt.Errorf("round at height %d %w", 2*index, leading.getError())
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s.applyCertificate(stored), nil
 }
 
 // findFirstRound returns the headerPart of the oldest stored round that satisfies isReached, which must then hold for all later ones.

@@ -3,48 +3,49 @@ package store
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/migration"
 )
 
-// This file holds the code for data directories of releases up to 9cdf2d5, and for chains whose newest round has format 1.
+// This file connects package migration to the store.
 
-// convertMarkerFiles returns the manifest of a directory that has none. It keeps the files, which the earlier release needs.
+// convertMarkerFiles returns the manifest of a directory that has none. It requires s.segments, and writes nothing.
 func (s *Store) convertMarkerFiles() (*manifest, error) {
-	entries, err := os.ReadDir(s.segments.directory)
-	var names []string
-	for _, entry := range entries {
-		names = append(names, entry.Name())
-	}
-	if listed, err := readFile(s, filepath.Join(s.directory, "checkpoint-markers"), decodeJSON[[]string]); err == nil {
-		names = append(names, *listed...)
-	}
+	markers, err := migration.ReadMarkers(s.directory, func(path string) ([]byte, error) {
+		payload, err := readFile(s, path, decodeJSON[json.RawMessage])
+		if err != nil {
+			return nil, err
+		}
+		return *payload, nil
+	})
 	converted := &manifest{}
-	converted.EarlyArrival, _ = readFile(s, filepath.Join(s.directory, "early-arrival"), decodeJSON[arrival])
-	for _, name := range names {
-		var index, round uint64
-		if _, err := fmt.Sscanf(name, "checkpoint-%d-%d-", &index, &round); err != nil || index < 2 {
-			continue
-		}
-		converted.Format1Starts = append(converted.Format1Starts, index)
-		if index == slices.Max(converted.Format1Starts) {
-			leading, _ := s.findGapBefore(1, index)
-			converted.Gaps = []gap{cmp.Or(leading, gap{indexRange{1, index - 1}, round - 1, round})}
-		}
+	if early, err := decodeJSON[arrival](markers.EarlyArrival); err == nil {
+		converted.EarlyArrival = early
 	}
-	slices.Sort(converted.Format1Starts)
-	converted.Format1Starts = slices.Compact(converted.Format1Starts)
+	for _, checkpoint := range markers.Checkpoints {
+		converted.Format1Starts = append(converted.Format1Starts, checkpoint.Index)
+	}
+	if count := len(markers.Checkpoints); count > 0 {
+		newest := markers.Checkpoints[count-1]
+		leading, _ := s.findGapBefore(1, newest.Index)
+		converted.Gaps = []gap{cmp.Or(leading, gap{indexRange{1, newest.Index - 1}, newest.Round - 1, newest.Round})}
+	}
 	return converted, err
 }
 
-func (s *Store) removeObsoleteFiles() error {
-	return errors.Join(os.RemoveAll(filepath.Join(s.directory, "proofs-1.index")),
-		os.RemoveAll(filepath.Join(s.directory, "linked-history")))
+// readRenamedTranscript returns the intact transcript of header from a file that is named as damaged, or nil.
+// Release 0.2.1 also renamed intact files, after an I/O error.
+func (s *Store) readRenamedTranscript(header *chain.Header) *chain.Transcript {
+	renamed, err := readFile(s, s.getTranscriptPath(header.Round)+damagedSuffix, decodeTranscriptFile)
+	if err != nil || checkTranscript(renamed, header) != nil {
+		return nil
+	}
+	return renamed
 }
 
 // applyFormat1LinkRule returns leafErr, the result of checkLeaf, unless only the leaf is missing. Before the first history_root,
@@ -65,14 +66,13 @@ func (s *Store) checkFormat1Links() {
 	if current.header.FormatVersion != chain.Format1 || len(missing) == 0 {
 		return
 	}
-	var child *record
-	for index := missing[len(missing)-1].Last + 1; 2*index >= s.FirstHeight() && s.lastContradictedIndex.Load() == 0; index-- {
-		stored, _ := s.getRecord(current, index)
-		if stored != nil && child != nil && child.round.Header.PreviousHash != stored.round.Header.Hash() {
-			s.lastContradictedIndex.Store(index)
+	brokenIndex := migration.FindBrokenLink(max(s.FirstHeight()/2, 1), missing[len(missing)-1].Last+1, func(index uint64) *chain.Header {
+		if stored, _ := s.getRecord(current, index); stored != nil {
+			return &stored.round.Header
 		}
-		child = stored
-	}
+		return nil
+	})
+	raiseValue(&s.lastContradictedIndex, brokenIndex)
 }
 
 // findFormat1PriceIndex returns the earlier index at which the search for a price continues from stored, or 0 if the listing has none.
@@ -103,29 +103,22 @@ func (s *Store) loadFormat1History(ctx context.Context, current *tip, next *chai
 	if err != nil {
 		return nil, err
 	}
-	history := &chain.TipHistory{Frontier: frontier, LastPricedRounds: make([]uint64, len(next.Pairs))}
 	// The records' own last priced indexes differ between nodes and are not certified, so only results count.
-	openPairs := slices.Clone(next.Pairs)
 	getRecord := func(index uint64) (*record, error) { return s.getRecord(current, index) }
-	for stored, err := range iterateBackward(indexRange{1, current.index()}, getRecord) {
-		if len(openPairs) == 0 || ctx.Err() != nil {
-			break
-		}
-		var committee *chain.Committee
-		if err == nil {
-			committee, err = s.GetCommitteeOfRound(&stored.round.Header)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrHistoryMissing, err)
-		}
-		openPairs = slices.DeleteFunc(openPairs, func(pair string) bool {
-			pairIndex := committee.FindPair(pair)
-			isPriced := pairIndex >= 0 && stored.round.Results[pairIndex].IsPriced()
-			if isPriced {
-				history.LastPricedRounds[next.FindPair(pair)] = stored.round.Header.Round
+	rounds := func(yield func(*chain.Round, error) bool) {
+		for stored, err := range iterateBackward(indexRange{1, current.index()}, getRecord) {
+			if err != nil {
+				yield(nil, err)
+				return
 			}
-			return isPriced || pairIndex < 0
-		})
+			if !yield(stored.round, nil) {
+				return
+			}
+		}
 	}
-	return history, ctx.Err()
+	lastPricedRounds, err := migration.FindLastPricedRounds(ctx, next.Pairs, rounds, s.GetCommitteeOfRound)
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%w: %w", ErrHistoryMissing, err)
+	}
+	return &chain.TipHistory{Frontier: frontier, LastPricedRounds: lastPricedRounds}, err
 }

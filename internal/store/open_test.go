@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/migration"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
@@ -76,7 +77,7 @@ func TestUnreadableNewestRoundsAreReportedUntilTheyAreReplaced(t *testing.T) {
 func TestDeletedLockFileAdmitsNoSecondStore(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	require.NoError(t, os.Remove(filepath.Join(f.directory, lockName)))
+	require.NoError(t, os.Remove(filepath.Join(f.directory, migration.LockName)))
 	_, err := Open(f.directory, f.options)
 	require.ErrorIs(t, err, ErrLocked)
 }

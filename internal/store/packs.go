@@ -179,7 +179,7 @@ func (s *Store) addToPack(writer *archive.TranscriptWriter, number uint64, hasFi
 	if hasFile {
 		path := s.getTranscriptPath(number)
 		info, statErr := os.Stat(path)
-		transcript, err := readFile(s, path, chain.DecodeTranscript)
+		transcript, err := readFile(s, path, decodeTranscriptFile)
 		if err == nil && statErr == nil && transcript.Seal.Round == number {
 			if err = writer.AddTranscript(transcript); err == nil {
 				return getFileVersion(info), nil

@@ -72,7 +72,7 @@ func (r *rangeSet) removeRange(removed indexRange) {
 	}
 }
 
-// replaceRanges requires mutex.
+// replaceRanges replaces ranges[start:end], and drops the lowest ranges beyond maxRangeCount. It requires mutex.
 func (r *rangeSet) replaceRanges(start, end int, replacements ...indexRange) {
 	r.ranges = slices.Replace(r.ranges, start, end, replacements...)
 	r.ranges = r.ranges[max(0, len(r.ranges)-maxRangeCount):]

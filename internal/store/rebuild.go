@@ -59,7 +59,8 @@ func (s *Store) saveProgress(context.Context) error {
 	return s.syncTreeAndManifest()
 }
 
-// syncTreeAndManifest requires repairMutex.
+// syncTreeAndManifest makes the history tree durable, and then records its leaves, the gaps and the position of the scrub in the
+// manifest. It requires repairMutex.
 func (s *Store) syncTreeAndManifest() error {
 	current, missing := s.tip.Load(), s.missingLeaves.list()
 	if err := s.tree.Sync(); err != nil {

@@ -13,7 +13,7 @@ import (
 // LatestCertified returns the newest round that has its own certificate from memory, or nil if there is none.
 func (s *Store) LatestCertified() *chain.Round { return s.tip.Load().certified }
 
-// GetRevision returns a number that grows with each Truncate and each effective PutCertificate.
+// GetRevision returns a number that grows with each Truncate, JumpWithoutProof and effective PutCertificate.
 // Data that was read after the call is valid until the number changes.
 func (s *Store) GetRevision() uint64 { return s.revision.Load() }
 

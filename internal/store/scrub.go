@@ -93,7 +93,7 @@ func (p *scrubPass) checkHistory() error {
 	return p.repairManifest()
 }
 
-// countBytes pauses after each scrubBurstBytes.
+// countBytes adds byteCount to the bytes that the pass has read, and pauses once for each scrubBurstBytes.
 func (p *scrubPass) countBytes(byteCount int64) {
 	for p.byteCount += byteCount; p.byteCount >= scrubBurstBytes; p.byteCount -= scrubBurstBytes {
 		ctxtime.Sleep(p.ctx, p.pause)
@@ -157,7 +157,7 @@ func (p *scrubPass) checkRound(current *tip, index uint64) error {
 	return nil
 }
 
-// checkTranscriptFiles leaves the report of damage to readTranscript.
+// checkTranscriptFiles reads the transcript file of header, and checks its pack. readTranscript reports each damaged transcript.
 func (p *scrubPass) checkTranscriptFiles(current *tip, header *chain.Header) {
 	if info, err := os.Stat(p.getTranscriptPath(header.Round)); err == nil {
 		_, _ = p.readTranscript(header)

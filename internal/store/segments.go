@@ -138,7 +138,8 @@ func (s *segmentSet) readRecord(index uint64) (*record, error) {
 	return s.readRecordPart(index, wholeRecord)
 }
 
-// readRecordPart tries the archive last, because compaction lists that before it removes a segment.
+// readRecordPart returns at least part of the record at index, without a check of its leaf. It tries the archive after the segment,
+// because compaction lists an archive before it removes the segment.
 func (s *segmentSet) readRecordPart(index uint64, part recordPart) (*record, error) {
 	stored, err := s.readPlainRecord(index)
 	if span, isArchived := s.findArchive(index); isArchived && errors.Is(err, ErrDamaged) {
@@ -176,7 +177,7 @@ func (s *segmentSet) readSegmentRecord(source segment, index uint64) (*record, e
 	return stored, nil
 }
 
-// checkNetwork accepts a nil record.
+// checkNetwork returns errOtherNetwork if stored, a record of the file fileName, belongs to another network. stored may be nil.
 func (s *segmentSet) checkNetwork(stored *record, fileName string) error {
 	if stored == nil || s.networkID.IsZero() || stored.round.Header.NetworkID == s.networkID {
 		return nil

@@ -100,24 +100,24 @@ func (s *Store) findFirstAtTime(current *tip, timeMs int64) (*chain.Header, erro
 	return &first.Header, nil
 }
 
-// iterateEntries yields the entries of the scan in order. It reads several pieces at once, on at most half of the cores.
+// iterateEntries yields the entries of the scan in order. It reads several chunks at once, on at most half of the cores.
 func (p *pairScan) iterateEntries(ctx context.Context) iter.Seq[pairEntry] {
 	return func(yield func(pairEntry) bool) {
 		maxReaderCount := min(max(runtime.GOMAXPROCS(0)/2, 1), scanReaderCount)
 		for rest, readerCount := p.run, 1; !rest.isEmpty(); readerCount = min(2*readerCount, maxReaderCount) {
-			pieces := make([][]pairEntry, readerCount)
+			chunks := make([][]pairEntry, readerCount)
 			var readers sync.WaitGroup
-			for position := 0; position < len(pieces) && !rest.isEmpty(); position++ {
-				piece := p.findFirstPiece(rest)
-				readers.Go(func() { pieces[position] = p.runPieceStep(ctx, piece) })
-				rest.First = piece.Last + 1
+			for position := 0; position < len(chunks) && !rest.isEmpty(); position++ {
+				chunk := p.findFirstChunk(rest)
+				readers.Go(func() { chunks[position] = p.runChunkStep(ctx, chunk) })
+				rest.First = chunk.Last + 1
 			}
 			readers.Wait()
 			if err := p.checkValid(ctx); err != nil {
 				yield(pairEntry{err: err})
 				return
 			}
-			for _, entries := range pieces {
+			for _, entries := range chunks {
 				for _, entry := range entries {
 					if !yield(entry) {
 						return
@@ -138,12 +138,12 @@ func WithStepRunner(ctx context.Context, run StepRunner) context.Context {
 	return context.WithValue(ctx, stepRunnerKey{}, run)
 }
 
-func (p *pairScan) runPieceStep(ctx context.Context, piece indexRange) (entries []pairEntry) {
+func (p *pairScan) runChunkStep(ctx context.Context, chunk indexRange) (entries []pairEntry) {
 	run, hasRunner := ctx.Value(stepRunnerKey{}).(StepRunner)
 	if !hasRunner {
-		return p.readPiece(piece)
+		return p.readChunk(chunk)
 	}
-	if err := run(ctx, func() error { entries = p.readPiece(piece); return nil }); err != nil {
+	if err := run(ctx, func() error { entries = p.readChunk(chunk); return nil }); err != nil {
 		return []pairEntry{{err: err}}
 	}
 	return entries
@@ -156,8 +156,8 @@ func (p *pairScan) checkValid(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// findFirstPiece returns the start of run that lies in one gap, in one archive, or in neither.
-func (p *pairScan) findFirstPiece(run indexRange) indexRange {
+// findFirstChunk returns the start of run that lies in one gap, in one archive, or in neither.
+func (p *pairScan) findFirstChunk(run indexRange) indexRange {
 	if position := p.current.findGap(run.First); position >= 0 {
 		return run.intersect(p.current.gaps[position].indexRange)
 	}
@@ -170,25 +170,25 @@ func (p *pairScan) findFirstPiece(run indexRange) indexRange {
 	return indexRange{run.First, min(run.Last, run.First+maxScanChunkSize-1, p.store.segments.getArchiveSpan(run.First).Last)}
 }
 
-func (p *pairScan) readPiece(piece indexRange) (entries []pairEntry) {
-	if p.current.findGap(piece.First) >= 0 {
-		return []pairEntry{p.readRound(piece.First)}
+func (p *pairScan) readChunk(chunk indexRange) (entries []pairEntry) {
+	if p.current.findGap(chunk.First) >= 0 {
+		return []pairEntry{p.readRound(chunk.First)}
 	}
-	span, isArchived := p.store.segments.findArchive(piece.First)
+	span, isArchived := p.store.segments.findArchive(chunk.First)
 	if isArchived {
 		// After any failure, readRound names the cause, starts the repair, or finds the repaired round.
 		_ = p.store.segments.useArchive(span, func(file archiveFile, directory *archive.RoundDirectory) error {
 			err := p.store.checkLeafHash(directory.LastIndex(), directory.LastHash)
 			if err == nil {
-				entries, piece.First = p.readArchive(file, directory, piece)
+				entries, chunk.First = p.readArchive(file, directory, chunk)
 			}
 			return err
 		})
 	}
-	for ; !piece.isEmpty(); piece.First++ {
-		entry, isRead := p.readPlainResult(piece.First)
+	for ; !chunk.isEmpty(); chunk.First++ {
+		entry, isRead := p.readPlainResult(chunk.First)
 		if !isRead {
-			entry = p.readRound(piece.First)
+			entry = p.readRound(chunk.First)
 		}
 		entries = append(entries, entry)
 	}
@@ -267,32 +267,32 @@ func (p *pairScan) findPairIndex(committeeHash chain.Hash, readPairs func() ([]s
 	return pairIndex, err
 }
 
-// readArchive returns the entries from the start of piece, and the index before which the piece ends or the archive fails.
-func (p *pairScan) readArchive(file archiveFile, directory *archive.RoundDirectory, piece indexRange) ([]pairEntry, uint64) {
+// readArchive returns the entries from the start of chunk, and the index before which the chunk ends or the archive fails.
+func (p *pairScan) readArchive(file archiveFile, directory *archive.RoundDirectory, chunk indexRange) ([]pairEntry, uint64) {
 	var entries []pairEntry
 	var term *archive.Term
 	var summaries []archive.Summary
-	for block := directory.FindBlock(piece.First); block != nil && !piece.isEmpty(); block = directory.FindBlock(piece.First) {
+	for block := directory.FindBlock(chunk.First); block != nil && !chunk.isEmpty(); block = directory.FindBlock(chunk.First) {
 		pairIndex, err := p.findPairIndex(block.Term.CommitteeHash, func() ([]string, error) { return file.ReadPairs(block.Term) })
 		if err != nil {
 			break
 		}
-		position := block.Term.FindHour(piece.First)
+		position := block.Term.FindHour(chunk.First)
 		hour := &block.Term.Hours[position]
-		if hour.FirstIndex == piece.First && hour.LastIndex() <= piece.Last && !hour.HasRestart && p.acceptsSummary(hour) {
+		if hour.FirstIndex == chunk.First && hour.LastIndex() <= chunk.Last && !hour.HasRestart && p.acceptsSummary(hour) {
 			if term != block.Term {
 				summaries, _ = file.ReadSummaries(block.Term, pairIndex) // The rounds replace damaged summaries.
 			}
 			if term = block.Term; summaries != nil {
 				entries = append(entries, pairEntry{isListed: pairIndex >= 0, hour: hour, summary: summaries[position]})
-				piece.First = hour.LastIndex() + 1
+				chunk.First = hour.LastIndex() + 1
 				continue
 			}
 		}
-		lastIndex := min(piece.Last, block.LastIndex(), hour.LastIndex())
-		entries, piece.First = p.appendColumn(entries, file, block, pairIndex, indexRange{piece.First, lastIndex}), lastIndex+1
+		lastIndex := min(chunk.Last, block.LastIndex(), hour.LastIndex())
+		entries, chunk.First = p.appendColumn(entries, file, block, pairIndex, indexRange{chunk.First, lastIndex}), lastIndex+1
 	}
-	return entries, piece.First
+	return entries, chunk.First
 }
 
 func (p *pairScan) appendColumn(entries []pairEntry, file archiveFile, block *archive.Block, pairIndex int, run indexRange) []pairEntry {

@@ -1,5 +1,5 @@
 // Package store keeps a node's rounds, transcripts, committees, evidence and forks in its data directory.
-// docs/storage.md describes the files.
+// docs/reference/storage.md describes the files.
 //
 // All methods are safe for concurrent use, and no read holds a lock that Append needs during I/O.
 // Stored and returned values are shared, so callers must not modify them.
@@ -16,12 +16,12 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/migration"
 	"github.com/pico-markets/oracle/internal/store/archive"
 	"github.com/pico-markets/oracle/internal/store/disk"
 	"github.com/pico-markets/oracle/internal/store/hashtree"
@@ -30,7 +30,6 @@ import (
 
 // The entries of a data directory.
 const (
-	lockName                 = "lock"
 	roundsDirectoryName      = "rounds"
 	committeesDirectoryName  = "committees"
 	transcriptsDirectoryName = "transcripts"
@@ -68,7 +67,7 @@ type Options struct {
 type Store struct {
 	directory string
 	options   Options
-	// directoryLock outlasts a deletion of the lock file. Release 4f00945 takes only fileLock.
+	// directoryLock outlasts a deletion of the lock file. fileLock excludes earlier releases.
 	fileLock, directoryLock *flock.Flock
 	segments                *segmentSet
 	files                   *fileWriter
@@ -125,29 +124,6 @@ type Store struct {
 	background     sync.WaitGroup
 }
 
-// tip is an immutable snapshot of the visible chain.
-type tip struct {
-	// record is the newest round. It is nil in an empty store.
-	record *record
-	// header is that of record, or the genesis header.
-	header *chain.Header
-	// certified is the newest round with its own certificate, or nil if that is not readable.
-	certified *chain.Round
-	// gaps are sorted, and precede record.
-	gaps        []gap
-	droppedTail droppedTail
-	// replaced is closed when a newer tip is visible.
-	replaced chan struct{}
-}
-
-func (t *tip) index() uint64 { return t.header.Height / 2 }
-
-// publishTip makes next visible, and wakes the readers of Changed. It requires appendMutex.
-func (s *Store) publishTip(next tip) {
-	next.replaced = make(chan struct{})
-	close(s.tip.Swap(&next).replaced)
-}
-
 // Open locks dataDirectory, creating it if needed, and finds the newest intact round.
 // The lock also protects the write-ahead log.
 func Open(dataDirectory string, options Options) (*Store, error) {
@@ -195,7 +171,7 @@ func openFiles(dataDirectory string, options Options) (*Store, error) {
 	s := &Store{
 		directory: dataDirectory, options: options, damageFound: wakeup.New(), treeDamageFound: wakeup.New(),
 		committeeMissed: wakeup.New(),
-		fileLock:        flock.New(filepath.Join(dataDirectory, lockName)),
+		fileLock:        flock.New(filepath.Join(dataDirectory, migration.LockName)),
 		directoryLock:   flock.New(dataDirectory, flock.SetFlag(os.O_RDONLY)),
 	}
 	s.packs.directories = newPartCache[archive.TranscriptDirectory](cachedPackCount)
@@ -210,7 +186,7 @@ func openFiles(dataDirectory string, options Options) (*Store, error) {
 // Directory returns the path of the data directory.
 func (s *Store) Directory() string { return s.directory }
 
-// Close releases the lock.
+// Close stops the background tasks, saves their progress and releases the locks. It fails if the proof of a fork cannot be written.
 func (s *Store) Close() error {
 	s.stopBackground()
 	s.background.Wait()
@@ -221,8 +197,6 @@ func (s *Store) Close() error {
 	s.proofs.file.Close()
 	return errors.Join(s.writeUnsavedForks(context.Background()), s.releaseLocks())
 }
-
-func (s *Store) releaseLocks() error { return errors.Join(s.directoryLock.Close(), s.fileLock.Close()) }
 
 func (s *Store) load() (err error) {
 	if err := disk.MakeDirectory(s.directory); err != nil {
@@ -267,7 +241,7 @@ func (s *Store) load() (err error) {
 		s.options.Logger.Warn("cannot reserve the space for the proof of a fork", "error", err)
 	}
 	s.checkFormat1Links()
-	if err := errors.Join(s.repairManifest(), s.removeObsoleteFiles()); err != nil {
+	if err := errors.Join(s.repairManifest(), migration.RemoveObsoleteFiles(s.directory)); err != nil {
 		s.options.Logger.Warn("cannot update the files of the data directory", "error", err)
 	}
 	return s.proofs.open(filepath.Join(s.directory, proofIndexName))
@@ -296,26 +270,6 @@ func (s *Store) prepareDirectories() error {
 		}
 		if err := s.files.syncPath(path); err != nil {
 			return err
-		}
-	}
-	return nil
-}
-
-// isLost reports whether err is about missing or damaged data, as opposed to a failing system call.
-func isLost(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) }
-
-// isIrrecoverable is isLost without I/O errors, after which the data may be readable again.
-func isIrrecoverable(err error) bool { return isLost(err) && !errors.Is(err, syscall.EIO) }
-
-// CheckUnlocked returns ErrLocked if a process has dataDirectory open, and another error if that is unknown.
-// An Open at the same instant can fail.
-func CheckUnlocked(dataDirectory string) error {
-	for _, path := range []string{filepath.Join(dataDirectory, lockName), dataDirectory} {
-		lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
-		isFree, err := lock.TryRLock()
-		_ = lock.Close() // The process's exit releases it too.
-		if !isFree && !errors.Is(err, os.ErrNotExist) {
-			return cmp.Or(err, ErrLocked)
 		}
 	}
 	return nil

@@ -14,6 +14,29 @@ import (
 	"github.com/pico-markets/oracle/chain"
 )
 
+// tip is an immutable snapshot of the visible chain.
+type tip struct {
+	// record is the newest round. It is nil in an empty store.
+	record *record
+	// header is that of record, or the genesis header.
+	header *chain.Header
+	// certified is the newest round with its own certificate, or nil if that is not readable.
+	certified *chain.Round
+	// gaps are sorted, and precede record.
+	gaps        []gap
+	droppedTail droppedTail
+	// replaced is closed when a newer tip is visible.
+	replaced chan struct{}
+}
+
+func (t *tip) index() uint64 { return t.header.Height / 2 }
+
+// publishTip makes next visible, and wakes the readers of Changed. It requires appendMutex.
+func (s *Store) publishTip(next tip) {
+	next.replaced = make(chan struct{})
+	close(s.tip.Swap(&next).replaced)
+}
+
 // droppedTail describes the damaged records after the newest intact one. It is zero if there are none.
 type droppedTail struct {
 	lastIndex uint64

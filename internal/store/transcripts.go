@@ -10,10 +10,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store/archive"
+	"github.com/pico-markets/oracle/internal/store/disk"
+	"github.com/pico-markets/oracle/internal/store/revealset"
 )
 
 const (
@@ -22,27 +23,43 @@ const (
 	damagedSuffix   = ".damaged"
 )
 
-// transcriptBuffers save an allocation of 2 MB per round at 4,000 pairs.
-var transcriptBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // PutTranscript stores the verified transcript of any round, before or after its Append, and
 // returns once it is durable. One that is past retention is ignored.
 func (s *Store) PutTranscript(transcript *chain.Transcript) error {
+	return s.PutPackedTranscript(transcript, nil)
+}
+
+// PutPackedTranscript is PutTranscript, but reuses candidate if that has the same reveals. candidate may be nil.
+func (s *Store) PutPackedTranscript(transcript *chain.Transcript, candidate *revealset.Set) error {
 	number := transcript.Seal.Round
 	if number < s.FirstRetainedRound() {
 		return nil
 	}
 
-	payload := transcriptBuffers.Get().(*[]byte)
-	defer transcriptBuffers.Put(payload)
-	*payload = transcript.AppendEncoding((*payload)[:0])
+	buffer := transcriptBuffers.Get().(*[]byte)
+	defer transcriptBuffers.Put(buffer)
+	parts := encodeTranscriptFile(buffer, transcript, candidate)
 	s.packs.getFileMutex(number).Lock()
 	defer s.packs.getFileMutex(number).Unlock()
 	defer s.packs.markUnpacked(number)
-	if err := s.files.writeSyncedFile(s.getTranscriptPath(number), *payload); err != nil {
+	if err := s.files.writeSyncedFile(s.getTranscriptPath(number), parts...); err != nil {
 		return fmt.Errorf("store the transcript of round %d: %w", number, err)
 	}
+	// Few transcripts are read soon. Cached ones would take 1.5 MB of new pages per round at 4,000 pairs, which can
+	// cost more than the write itself (journal/cpu-per-round.md). A failure only leaves them cached.
+	_ = disk.EvictFile(s.getTranscriptPath(number))
 	s.unreadableTranscripts.remove(number)
+	return nil
+}
+
+// RemoveForeignTranscript removes the transcript file with the round number of header if it belongs to another block.
+func (s *Store) RemoveForeignTranscript(header *chain.Header) error {
+	s.packs.getFileMutex(header.Round).Lock()
+	defer s.packs.getFileMutex(header.Round).Unlock()
+	path := s.getTranscriptPath(header.Round)
+	if transcript, err := readFile(s, path, decodeTranscriptFile); err == nil && checkTranscript(transcript, header) != nil {
+		return os.Remove(path)
+	}
 	return nil
 }
 
@@ -87,7 +104,7 @@ func (s *Store) FirstRetainedRound() uint64 {
 // readStoredTranscript returns the unchecked transcript of a round number, or ErrNotFound or ErrDamaged.
 // It tries the pack last, because compaction writes that before it removes the file.
 func (s *Store) readStoredTranscript(number uint64) (*chain.Transcript, error) {
-	transcript, err := readFile(s, s.getTranscriptPath(number), chain.DecodeTranscript)
+	transcript, err := readFile(s, s.getTranscriptPath(number), decodeTranscriptFile)
 	if isLost(err) {
 		if packed, packErr := s.readPackedTranscript(number); packErr == nil || errors.Is(err, ErrNotFound) {
 			return packed, packErr
@@ -96,19 +113,19 @@ func (s *Store) readStoredTranscript(number uint64) (*chain.Transcript, error) {
 	return transcript, err
 }
 
-// readTranscript renames a damaged file, which keeps its bytes and lets a gateway fetch it again.
-// An unreadable file keeps its name, because it may be intact.
+// readTranscript returns the stored transcript of header. It renames a damaged file, which keeps its bytes and lets a gateway fetch
+// the transcript again. An unreadable file keeps its name, because it may be intact.
 func (s *Store) readTranscript(header *chain.Header) (*chain.Transcript, error) {
 	path := s.getTranscriptPath(header.Round)
 	transcript, err := s.readStoredTranscript(header.Round)
 	if errors.Is(err, ErrNotFound) {
-		// Release 4f00945 also renamed intact files, after an I/O error.
-		renamed, readErr := readFile(s, path+damagedSuffix, chain.DecodeTranscript)
-		if readErr == nil && checkTranscript(renamed, header) == nil {
+		if renamed := s.readRenamedTranscript(header); renamed != nil {
 			return renamed, nil
 		}
 	}
-	if err == nil {
+	// An intact transcript can belong to a block that has lost, because it is stored before the decision.
+	isIntact := err == nil
+	if isIntact {
 		err = checkTranscript(transcript, header)
 	}
 	if err == nil {
@@ -119,7 +136,7 @@ func (s *Store) readTranscript(header *chain.Header) (*chain.Transcript, error) 
 		if isIrrecoverable(err) {
 			_ = os.Rename(path, path+damagedSuffix) // A packed transcript has no file.
 		}
-		if s.unreadableTranscripts.add(header.Round) {
+		if s.unreadableTranscripts.add(header.Round) && !isIntact {
 			s.options.Logger.Warn("found a damaged or unreadable transcript", "round", header.Round, "error", err)
 		}
 		s.damagedTranscripts.add(header.Height / 2)
@@ -148,7 +165,8 @@ func (s *Store) getTranscriptPath(number uint64) string {
 		strconv.FormatUint(number, 10))
 }
 
-// pruneTranscripts relies on buckets, packs and files being named after their lowest round.
+// pruneTranscripts removes the transcripts before FirstRetainedRound. Each bucket, pack and file must be named after its lowest
+// round.
 func (s *Store) pruneTranscripts(ctx context.Context) error {
 	firstRetained, root := s.FirstRetainedRound(), filepath.Join(s.directory, transcriptsDirectoryName)
 	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {

@@ -59,7 +59,7 @@ func ReadUsage(dataDirectory string) (usage Usage, _ error) {
 	return usage, errors.Join(roundsErr, transcriptsErr)
 }
 
-// visitFiles skips the files that are removed meanwhile.
+// visitFiles calls visit for each file below root. It skips the files that are removed during the walk.
 func visitFiles(root string, visit func(path string, size int64)) error {
 	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {

@@ -65,9 +65,9 @@ type network struct {
 	environment []string
 }
 
-// getBlock returns a shell block of a section of docs/contracts.md.
+// getBlock returns a shell block of a section of docs/guides/contracts.md.
 func getBlock(t *testing.T, heading string, index int) string {
-	_, section, _ := strings.Cut(string(must(os.ReadFile(evmtest.GetRepositoryPath("docs/contracts.md")))), "# "+heading+"\n")
+	_, section, _ := strings.Cut(string(must(os.ReadFile(evmtest.GetRepositoryPath("docs/guides/contracts.md")))), "# "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n##")
 	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1)
 	require.Greater(t, len(blocks), index, "section %q", heading)

@@ -24,6 +24,8 @@ func TestHomeBackupStartsAValidatorWithAPolicySeedsAndALinkedKey(t *testing.T) {
 	writeFile(t, filepath.Join(member.homeDirectory, "seed.json"), readFile(t, members[1].homeDirectory, "member.json"))
 	approvalsPath := filepath.Join(member.homeDirectory, "admin", "approvals.json")
 	writeFile(t, approvalsPath, `{"format_version": 1, "documents": []}`)
+	proposalsPath := filepath.Join(member.homeDirectory, "admin", "proposals.json")
+	writeFile(t, proposalsPath, `{"format_version": 1, "decisions": []}`)
 	logDirectories := []string{"wal", "ssd/data/wal", "ssd/data/wal.lost", "ssd/data/wal.new"}
 	for _, directory := range logDirectories {
 		require.NoError(t, os.MkdirAll(filepath.Join(member.homeDirectory, directory), 0o700))
@@ -40,6 +42,7 @@ func TestHomeBackupStartsAValidatorWithAPolicySeedsAndALinkedKey(t *testing.T) {
 		require.NoDirExists(t, filepath.Join(member.homeDirectory, directory))
 	}
 	require.NoFileExists(t, approvalsPath)
+	require.NoFileExists(t, proposalsPath)
 	member.renewCheckpoint(members[1])
 	member.startNode()
 	member.waitForFullRound(n.genesis.Committee.Hash())

@@ -6,13 +6,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
@@ -32,7 +33,11 @@ func (n *network) launchMembers(members ...*operator) {
 		genesisTime, startScript = genesisTime.Add(-oldNetworkAge), startScript+" --trust-expired-checkpoint"
 	}
 	networkFile := strings.NewReplacer("2030-01-31T12:00:00Z", genesisTime.Format(time.RFC3339),
-		`"30s"`, `"400ms"`, "= 120", "= 3", "15s", n.maxClockSkew.String()).Replace(getBlock(t, "Launch", "toml", 0))
+		`"30s"`, strconv.Quote(n.period.String()), "= 120", fmt.Sprint("= ", n.epochRounds),
+		"15s", n.maxClockSkew.String()).Replace(getBlock(t, "Launch", "toml", 0))
+	if n.pairs != nil {
+		networkFile = strings.Replace(networkFile, `BTC-USD", "ETH-USD`, strings.Join(n.pairs, `", "`), 1)
+	}
 	for _, member := range members {
 		member.runScript(strings.Replace(getBlock(t, "Launch", "sh", 0), "oracle", n.initBinary, 1))
 		writeFile(t, filepath.Join(member.directory, "network.toml"), networkFile)
@@ -169,24 +174,20 @@ func followManual(t *testing.T, n *network) {
 	gateway.exportBundle(hash, "4 handovers")
 	newAlice.exportBundle(hash, "handovers")
 	if _, err := exec.LookPath("python3"); err == nil {
-		writeFile(t, filepath.Join(gateway.directory, "price.py"), findBlock(t, readFile(t, repositoryRoot, "docs/api.md"), "python", 0))
+		example := findBlock(t, readFile(t, repositoryRoot, "docs/reference/api.md"), "python", 0)
+		writeFile(t, filepath.Join(gateway.directory, "price.py"), example)
 		gateway.waitForScriptOutput("python3 price.py", `^\d+ [\d.]+\n$`)
 	}
 
 	bob.waitForScriptOutput(`oracle committee status --home "$ORACLE_HOME"`, `(?s) activated\n.* active\n`)
 
-	t.Log("A pair that no source lists is approved with a warning, and the gateway exports that it has no price.")
-	bob.runProposal(`oracle committee propose --home "$ORACLE_HOME" --add-pair UNLISTED-USD`)
-	var approvals errgroup.Group
+	t.Log("A pair that no source lists needs --force, and the gateway exports that it has no price.")
+	bob.runProposal(`oracle committee propose --home "$ORACLE_HOME" --add-pair UNLISTED-USD --force`)
+	bob.expectFailure(`oracle committee approve proposal.json --home "$ORACLE_HOME"`, "no price for UNLISTED-USD")
 	for _, member := range []*operator{bob, newAlice, erin} {
-		writeFile(t, filepath.Join(member.directory, "unlisted.json"), readFile(t, bob.directory, "proposal.json"))
-		approvals.Go(func() error {
-			output, err := member.tryScript(`oracle committee approve unlisted.json --home "$ORACLE_HOME"`)
-			assert.Regexp(t, "warning: .*no price for UNLISTED-USD", output)
-			return err
-		})
+		bob.sendFile("proposal.json", member, "")
+		member.runScript(`oracle committee approve proposal.json --home "$ORACLE_HOME" --force`)
 	}
-	require.NoError(t, approvals.Wait())
 	gateway.waitForMetric(`oracle_pair_no_price\{pair="UNLISTED-USD",reason="no_sources"\} 1`)
 
 	erin.stopNode()
@@ -194,7 +195,7 @@ func followManual(t *testing.T, n *network) {
 	validatorMetrics := bob.fetchMetrics(t)
 	bob.stopNode()
 	gateway.waitForMetric("oracle_gateway_upstream_errors_total.*")
-	checkAlertMetrics(t, validatorMetrics+gateway.fetchMetrics(t))
+	checkAlertMetrics(t, validatorMetrics+gateway.fetchMetrics(t), func(name string) bool { return !isSignerMetric(name) })
 }
 
 // exportBundle exports and audits a new round of committeeHash from o's own node.
@@ -204,11 +205,16 @@ func (o *operator) exportBundle(committeeHash chain.Hash, expectedOutput string)
 	o.waitForScriptOutput(variables+getBlock(o.t, "Run a gateway", "sh", 2), "(?s)"+expectedOutput+".*is verified")
 }
 
-// checkAlertMetrics checks that the nodes export every metric and result label that the alert rules, the dashboard and the manual name.
-func checkAlertMetrics(t *testing.T, exported string) {
+// isSignerMetric reports whether only a validator with a separate signer exports the metric name.
+func isSignerMetric(name string) bool { return strings.HasPrefix(name, "oracle_signer_") }
+
+// checkAlertMetrics checks that the nodes export each selected metric that the alert rules, the dashboard and the manual name,
+// with its result label.
+func checkAlertMetrics(t *testing.T, exported string, isSelected func(name string) bool) {
 	text := readFile(t, repositoryRoot, "deploy/alerts.yml") + readFile(t, repositoryRoot, "deploy/grafana.json") +
-		readFile(t, repositoryRoot, "docs/operations.md")
+		readFile(t, repositoryRoot, "docs/guides/operations.md")
 	selectors := regexp.MustCompile(`((?:oracle|process)_\w+)(?:\{(result)!?=("\w+")\})?`).FindAllStringSubmatch(text, -1)
+	selectors = slices.DeleteFunc(selectors, func(selector []string) bool { return !isSelected(selector[1]) })
 	require.NotEmpty(t, selectors)
 	for _, selector := range selectors {
 		assert.True(t, strings.Contains(exported, "# TYPE "+strings.TrimSuffix(selector[1], "_bucket")+" "), selector[1])

@@ -1,4 +1,4 @@
-// Package operations_test runs the commands of docs/operations.md and docs/recovery.md with the real binary.
+// Package operations_test runs the commands of docs/guides/{operations,recovery,signer,membership}.md with the real binary.
 package operations_test
 
 import (
@@ -55,16 +55,18 @@ func writeFile(t *testing.T, path, content string) {
 
 // getBlock returns the code block with the given language and index under a heading of the manual.
 func getBlock(t *testing.T, heading, language string, index int) string {
-	manual := readFile(t, repositoryRoot, "docs/operations.md") + "\n## " + readFile(t, repositoryRoot, "docs/recovery.md")
+	manual := readFile(t, repositoryRoot, "docs/guides/operations.md") + "\n## " + readFile(t, repositoryRoot, "docs/guides/recovery.md") +
+		"\n## " + readFile(t, repositoryRoot, "docs/guides/signer.md") + "\n## " + readFile(t, repositoryRoot, "docs/guides/membership.md")
 	_, section, _ := strings.Cut(manual, "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	return findBlock(t, section, language, index)
 }
 
 func findBlock(t *testing.T, section, language string, index int) string {
-	blocks := regexp.MustCompile("(?s)```"+language+"\n(.*?)\n *```").FindAllStringSubmatch(section, -1)
+	blocks := regexp.MustCompile("(?s)( *)```"+language+"\n(.*?)\n *```").FindAllStringSubmatch(section, -1)
 	require.Greater(t, len(blocks), index, "%s blocks in %.80q", language, section)
-	return blocks[index][1]
+	indentation, block := blocks[index][1], blocks[index][2]
+	return regexp.MustCompile("(?m)^"+indentation).ReplaceAllString(block, "")
 }
 
 func waitUntil(t *testing.T, check func(collect *assert.CollectT)) {

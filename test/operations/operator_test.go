@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -49,11 +50,19 @@ type network struct {
 	// initBinary creates the homes of the genesis members.
 	initBinary   string
 	maxClockSkew time.Duration
+	period       time.Duration
+	epochRounds  int
+	// listingKeys go into the configuration of each validator.
+	listingKeys []chain.MemberKey
+	// pairs, if not nil, replace those of the manual.
+	pairs []string
 }
 
-func newNetwork(t *testing.T) *network {
+func newNetwork(t *testing.T) *network { return newNetworkWithMarket(t, 10) }
+
+func newNetworkWithMarket(t *testing.T, pairCount int) *network {
 	n := &network{t: t, marketConfig: market.DefaultConfig(), isOld: *isOldByDefault, initBinary: "oracle", maxClockSkew: defaultClockSkew}
-	n.marketConfig.Pairs = 10
+	n.marketConfig.Pairs, n.period, n.epochRounds = pairCount, 400*time.Millisecond, 3
 	simulator, err := market.New(n.marketConfig)
 	require.NoError(t, err)
 	server := httptest.NewServer(simulator.NewHandler())
@@ -77,8 +86,10 @@ type operator struct {
 	network                                 *network
 	name, homeDirectory                     string
 	peerAddress, apiAddress, metricsAddress string
-	logFile                                 string
-	process                                 *devnet.Process
+	// peerListenAddress, if not empty, is behind a proxy at peerAddress.
+	peerListenAddress string
+	logFile           string
+	process           *devnet.Process
 }
 
 func (n *network) newOperator(name string) *operator {
@@ -102,7 +113,8 @@ func (o *operator) editConfig() {
 	require.NoError(o.t, err)
 	config.API.Listen, config.Metrics.Listen = o.apiAddress, o.metricsAddress
 	if config.Role == home.RoleValidator {
-		config.Peer.Listen, config.Peer.AdvertisedAddress = o.peerAddress, o.peerAddress
+		config.Peer.Listen, config.Peer.AdvertisedAddress = cmp.Or(o.peerListenAddress, o.peerAddress), o.peerAddress
+		config.Proposals.ListingKeys = o.network.listingKeys
 		config.Feed = o.network.marketConfig.FeedConfig(o.network.marketURL, len(o.name))
 	}
 	require.NoError(o.t, home.WriteConfig(o.homeDirectory, config))
@@ -236,12 +248,16 @@ func (o *operator) runProposal(script string) (hash chain.Hash) {
 func (o *operator) collectApprovals(hash chain.Hash, members ...*operator) {
 	for _, member := range members {
 		o.sendFile("proposal.json", member, "")
-		require.Contains(o.t, member.runBlock("Approve a change", 0), "Approved "+hash.String())
+		require.Contains(o.t, member.runBlock("Approve a file", 0), "Approved "+hash.String())
 	}
 }
 
 func (o *operator) fetchMetrics(t require.TestingT) string {
-	response, err := http.Get("http://" + o.metricsAddress + "/metrics")
+	return fetchPath(t, o.metricsAddress, "/metrics")
+}
+
+func fetchPath(t require.TestingT, address, path string) string {
+	response, err := http.Get("http://" + address + path)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)

@@ -391,11 +391,11 @@ func TestForkRaisesTheAlarmAndIsResolved(t *testing.T) {
 func TestHandoverWaitsForTheNewQuorum(t *testing.T) {
 	t.Parallel()
 	n, members := launchNetwork(t)
-	alice, newcomers := members[0], []*operator{n.newOperator("erin"), n.newOperator("frank")}
-	for _, newcomer := range newcomers {
-		newcomer.joinNetwork(alice)
+	alice, newMembers := members[0], []*operator{n.newOperator("erin"), n.newOperator("frank")}
+	for _, newMember := range newMembers {
+		newMember.joinNetwork(alice)
 	}
-	stopNodes(newcomers...)
+	stopNodes(newMembers...)
 	hash := alice.runProposal(`oracle committee propose --home "$ORACLE_HOME" --add erin.json --add frank.json --weight erin=10,frank=10`)
 	alice.collectApprovals(hash, members...)
 	const statusScript = `oracle committee status --home "$ORACLE_HOME"`
@@ -405,11 +405,11 @@ func TestHandoverWaitsForTheNewQuorum(t *testing.T) {
 	alice.waitForScriptOutput(statusScript,
 		`(?s)Pending: +none.* open.*not connected: erin, frank.*withholds its approval.*weight is 40, needs 41`)
 
-	t.Log("A newcomer starts, and fails after the handover. Its committee halts until it returns.")
-	newcomers[0].startNode()
+	t.Log("A new member starts, and fails after the handover. Its committee halts until it returns.")
+	newMembers[0].startNode()
 	alice.waitForStatus(func(status *client.Status) bool { return status.CommitteeHash == hash })
-	signalNodes(syscall.SIGKILL, newcomers[0])
+	signalNodes(syscall.SIGKILL, newMembers[0])
 	alice.waitForScriptOutput(getBlock(t, "Halted handover", "sh", 0), "a quorum needs weight 1 more; missing: erin, frank")
-	startNodes(newcomers...)
+	startNodes(newMembers...)
 	alice.waitForFullRound(hash)
 }

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,11 +20,11 @@ import (
 	"github.com/pico-markets/oracle/check/recorder"
 	"github.com/pico-markets/oracle/check/verify"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/faulttest/liar"
+	"github.com/pico-markets/oracle/internal/faulttest/faultproxy"
 )
 
-// lieInterval is how long the lying endpoint keeps one set of lies.
-const lieInterval = 20 * time.Second
+// mutationInterval is how long the fault proxy keeps one set of response mutations.
+const mutationInterval = 20 * time.Second
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -44,7 +43,7 @@ func newRootCommand() *cobra.Command {
 
 func newRecordCommand() *cobra.Command {
 	options := recorder.Options{Consumers: map[record.Kind]string{}}
-	var watchCommand, liquidatorCommand, sdkCommand, liarAddress string
+	var watchCommand, liquidatorCommand, sdkCommand, proxyAddress string
 	command := &cobra.Command{
 		Use:   "record GENESIS_FILE NODES_FILE RECORD_FILE",
 		Short: "Put the network under load until SIGINT or SIGTERM, then read each node's history",
@@ -66,7 +65,7 @@ func newRecordCommand() *cobra.Command {
 					options.Consumers[kind] = consumer
 				}
 			}
-			if err := listenAsLiar(&options, liarAddress); err != nil {
+			if err := listenAsFaultProxy(&options, proxyAddress); err != nil {
 				return err
 			}
 			output, err := os.OpenFile(paths[2], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
@@ -85,13 +84,13 @@ func newRecordCommand() *cobra.Command {
 	flags.StringVar(&watchCommand, "watch", "", "shell command that runs oracle watch --json")
 	flags.StringVar(&liquidatorCommand, "liquidator", "", "shell command that runs the liquidator")
 	flags.StringVar(&sdkCommand, "sdk-load", "", "shell command that runs oracle-lab load")
-	flags.StringVar(&liarAddress, "lying-endpoint", "",
+	flags.StringVar(&proxyAddress, "lying-endpoint", "",
 		"HOST:PORT at which to serve altered answers of a gateway; list it first in the consumers' URLs")
 	return command
 }
 
-// listenAsLiar puts a lying proxy in front of the first gateway, unless address is empty.
-func listenAsLiar(options *recorder.Options, address string) error {
+// listenAsFaultProxy puts a fault proxy in front of the first gateway, unless address is empty.
+func listenAsFaultProxy(options *recorder.Options, address string) error {
 	if address == "" {
 		return nil
 	}
@@ -101,10 +100,10 @@ func listenAsLiar(options *recorder.Options, address string) error {
 	}
 
 	gateway := options.Nodes[slices.IndexFunc(options.Nodes, func(node record.Node) bool { return node.IsGateway })]
-	options.LiarListener = listener
-	options.Liar = liar.NewProxy(liar.Options{Upstream: gateway.URL,
+	options.FaultProxyListener = listener
+	options.FaultProxy = faultproxy.NewProxy(faultproxy.Options{Upstream: gateway.URL,
 		Seed:    uint64(options.Genesis.GenesisTimeMs) + uint64(options.Index)<<32,
-		Timeout: client.DefaultRequestTimeout, SeedInterval: lieInterval})
+		Timeout: client.DefaultRequestTimeout, SeedInterval: mutationInterval})
 	return nil
 }
 
@@ -135,17 +134,9 @@ func newVerifyCommand() *cobra.Command {
 			if err := readStrictJSON(paths[0], &timeline); err != nil {
 				return err
 			}
-			var records []*record.Record
-			for _, path := range paths[1:] {
-				content, err := os.ReadFile(path)
-				if err != nil {
-					return err
-				}
-				current, err := record.Read(bytes.NewReader(content))
-				if err != nil {
-					return fmt.Errorf("%s: %w", path, err)
-				}
-				records = append(records, current)
+			records, err := record.ReadFiles(paths[1:]...)
+			if err != nil {
+				return err
 			}
 			report, err := verify.Run(records, &timeline)
 			if err != nil {

@@ -27,7 +27,7 @@ const (
 )
 
 // Packages deploy and host, which schedule faults and supervise processes, share code with the lab.
-func TestJudgesImportNothingElseFromTheModule(t *testing.T) {
+func TestCheckerImportsNothingElseFromTheModule(t *testing.T) {
 	arguments := []string{"list", "-deps", "-test"}
 	for _, name := range []string{"proof", "record", "recorder", "verify"} {
 		arguments = append(arguments, modulePath+"check/"+name)
@@ -36,7 +36,8 @@ func TestJudgesImportNothingElseFromTheModule(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(output), modulePath+"check/verify")
 	for path := range strings.Lines(string(output)) {
-		require.True(t, !strings.HasPrefix(path, modulePath) || strings.HasPrefix(path, modulePath+"check/"), "a judge imports %s", path)
+		require.True(t, !strings.HasPrefix(path, modulePath) || strings.HasPrefix(path, modulePath+"check/"), "the checker imports %s",
+			path)
 	}
 }
 
@@ -113,14 +114,14 @@ func TestRehearsalOnADevnet(t *testing.T) {
 	}
 
 	recordFile, gatewayURL := filepath.Join(directory, "record"), nodes[4].URL
-	liarAddress := fmt.Sprintf("127.0.0.1:%d", porttest.ReserveRange(t))
+	proxyAddress := fmt.Sprintf("127.0.0.1:%d", porttest.ReserveRange(t))
 	recordCommand := newRootCommand()
 	recordCommand.SetArgs([]string{
 		"record", devnet.GenesisFile, writeJSON(t, filepath.Join(directory, "nodes.json"), nodes), recordFile,
-		"--market", devnet.MarketURL, "--reads-per-second=50", "--subscribers=2", "--lying-endpoint", liarAddress,
+		"--market", devnet.MarketURL, "--reads-per-second=50", "--subscribers=2", "--lying-endpoint", proxyAddress,
 		"--watch", fmt.Sprintf("%s watch --json --genesis %s --url %s", oracle, devnet.GenesisFile, gatewayURL),
 		"--sdk-load", fmt.Sprintf("%s/oracle-lab load --reads-per-second 20 --genesis %s --url http://%s,%s",
-			directory, devnet.GenesisFile, liarAddress, gatewayURL),
+			directory, devnet.GenesisFile, proxyAddress, gatewayURL),
 		"--liquidator", fmt.Sprintf("%s/liquidator -accounts 1000 -genesis %s -url %s", directory, devnet.GenesisFile, gatewayURL),
 	})
 	ctx, stopRecorder := context.WithCancel(t.Context())
@@ -145,7 +146,7 @@ func TestRehearsalOnADevnet(t *testing.T) {
 
 	// No round is due if the fault may last the whole run, so a loaded machine cannot fail the test.
 	wholeRun := verify.Interval{0, time.Now().UnixMilli()}
-	timeline := verify.Timeline{FormatVersion: 1, SettleMs: 3000, Faults: []verify.Fault{
+	timeline := verify.Timeline{FormatVersion: 1, SettleMs: 3000, DeadlineMs: 1000, Faults: []verify.Fault{
 		{Name: "crash and pause", Effect: verify.Down, Nodes: names[:2], Possible: wholeRun, Certain: halt},
 	}}
 	var report strings.Builder

@@ -317,6 +317,8 @@ func TestKnownReadsOnNewConnectionsDelayOtherRequests(t *testing.T) {
 		if delay >= 20*time.Millisecond {
 			violation = fmt.Errorf("reads of history delayed the request by %s, expected under 20ms", delay)
 		}
+		// At worst the request waits for one token of each reader, and then for its own.
+		knownbug.ExpectAtMost(t, "CL103", "the delay beside 300 readers", delay, 301*time.Millisecond)
 		knownbug.ExpectFailure(t, "CL103", violation)
 	})
 }

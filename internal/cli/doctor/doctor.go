@@ -81,6 +81,9 @@ func RunChecks(ctx context.Context, directory string, timeout time.Duration) []F
 			e.status = nil // Whatever answers on api.listen may not be this home's node.
 		}
 		checks = append(checks, check{"key", e.checkKey}, check{"sources", e.checkSources}, check{"peers", e.checkPeers})
+		if loaded.HasSeparateSigner() {
+			checks = append(checks, check{"signer", e.checkSigner})
+		}
 		if e.status != nil {
 			checks = append(checks, check{"releases", e.checkReleases})
 		}
@@ -153,7 +156,7 @@ func (e *examination) nameCommittee() string {
 }
 
 func (e *examination) checkKey(context.Context) Finding {
-	publicKey := e.home.Key.PublicKey()
+	publicKey := e.home.GetMemberKey()
 	index := e.committee.FindMember(publicKey)
 	switch {
 	case e.duplicateAddress != "":
@@ -165,7 +168,7 @@ func (e *examination) checkKey(context.Context) Finding {
 		return newFinding(SeverityWarning, "%s is not in %s", publicKey, e.nameCommittee())
 	}
 	member := e.committee.Members[index]
-	if member != e.home.Key.NewMember(member.Name, member.Weight) {
+	if member.BLSPublicKey != e.home.GetBLSPublicKey() {
 		return newFinding(SeverityFailure, "%s lists %s with another bls_public_key", e.nameCommittee(), publicKey)
 	}
 	return newFinding(SeverityOK, "member %s of %s, weight %d of %d",

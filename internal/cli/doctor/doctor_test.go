@@ -80,7 +80,7 @@ func TestChecksReportEachFault(t *testing.T) {
 	require.NoDirExists(t, nodes[4].DataDirectory)
 
 	require.Regexp(t, "^FAIL 0 of 5 upstreams", examineHome(t, nodes[5].HomeDirectory)["upstreams"])
-	require.Regexp(t, "^FAIL .*oracle init", examineHome(t, t.TempDir())["home"])
+	require.Regexp(t, "^FAIL .*from its backup.*oracle init", examineHome(t, t.TempDir())["home"])
 }
 
 func TestHungValidatorIsNotCalledStopped(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 	"strings"
 	"syscall"
@@ -36,7 +35,8 @@ func (e *examination) checkNode(context.Context) Finding {
 	summary := fmt.Sprintf("running, state %s, round %d", status.State, status.LatestRound)
 	switch {
 	case status.ForkRound != 0:
-		return newFinding(SeverityFailure, "%s; it holds proof of a FORK at round %d: see /v1/forks and \"Fork alarm\" in docs/recovery.md",
+		return newFinding(SeverityFailure,
+			"%s; it holds proof of a FORK at round %d: see /v1/forks and \"Fork alarm\" in docs/guides/recovery.md",
 			summary, status.ForkRound)
 	case !e.hasLaunched():
 	case status.Stale && status.UnwrittenRound != 0:
@@ -53,16 +53,21 @@ func (e *examination) checkNode(context.Context) Finding {
 		return newFinding(SeverityFailure, "%s, which is stale%s", summary, describeMissingMembers(status))
 	case status.Stale:
 		return newFinding(SeverityFailure, "%s, which is stale", summary)
+	case status.Signer != nil && status.Signer.Role == schema.SignerRoleStandby:
 	case status.Counted != nil && !*status.Counted:
 		return newFinding(SeverityFailure, "%s, in which its report was not counted: this is expected in the round of a restart; "+
 			"if it persists, see the checks clock and peers", summary)
+	}
+	if status.HasDamagedRounds {
+		return newFinding(SeverityWarning, "%s; it has damaged rounds that no other node has supplied yet: "+
+			"if that persists, see \"Damaged rounds\" in docs/guides/recovery.md", summary)
 	}
 	return newFinding(SeverityOK, "%s", summary)
 }
 
 func (e *examination) checkStoppedNode() Finding {
 	for _, configured := range e.home.Config.ListListeners() {
-		listener, err := net.Listen("tcp", configured.Address)
+		err := checkListenAddress(configured.Address)
 		if err != nil && configured.Key == "peer.listen" {
 			if height := e.findAwaitedHeight(); height > 0 {
 				return newFinding(SeverityFailure, "peer.listen is in use and the API is closed, as while a node fetches its first round: "+
@@ -72,7 +77,6 @@ func (e *examination) checkStoppedNode() Finding {
 		if err != nil {
 			return newFinding(SeverityFailure, "not running or not answering, and %s is unavailable: %v", configured.Key, err)
 		}
-		_ = listener.Close()
 	}
 	if err := e.checkRoot(); errors.Is(err, syscall.EIO) {
 		return newFinding(SeverityFailure, "not running, and its disk fails: %v", err)

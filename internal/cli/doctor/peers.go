@@ -65,7 +65,7 @@ func (e *examination) collectAddresses() map[chain.MemberKey]chain.AddressRecord
 			addresses[record.PublicKey] = record
 		}
 	}
-	addresses[e.home.Key.PublicKey()] = chain.AddressRecord{Address: e.home.Config.Peer.AdvertisedAddress}
+	addresses[e.home.GetMemberKey()] = chain.AddressRecord{Address: e.home.Config.Peer.AdvertisedAddress}
 	return addresses
 }
 
@@ -73,7 +73,7 @@ func (e *examination) collectAddresses() map[chain.MemberKey]chain.AddressRecord
 // An open port proves little, so a running node's status decides.
 func (e *examination) probeMember(ctx context.Context, member chain.Member, addresses map[chain.MemberKey]chain.AddressRecord) error {
 	record, isKnown := addresses[member.PublicKey]
-	isSelf := member.PublicKey == e.home.Key.PublicKey()
+	isSelf := member.PublicKey == e.home.GetMemberKey()
 	isRunning := e.status != nil
 	switch {
 	case isSelf && !isRunning, !isSelf && isRunning && !slices.Contains(e.status.MissingMembers, member.Name):

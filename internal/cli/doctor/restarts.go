@@ -23,13 +23,13 @@ func (e *examination) checkRestarts(context.Context) Finding {
 		addWarning("this member has lost its log, which may have held votes through round %d", status.LostThroughRound)
 	}
 	if status.LastOrphanRound != 0 {
-		addWarning(`a restart has dropped certified rounds, the last being round %d: see "Truncated history" in docs/recovery.md`,
+		addWarning(`a restart has dropped certified rounds, the last being round %d: see "Truncated history" in docs/guides/recovery.md`,
 			status.LastOrphanRound)
 	}
 	if status.NeedsDataLossAcceptance && status.Stale {
 		finding.Severity = SeverityFailure
 		finding.Detail += "; if the network is halted, it needs `oracle accept-data-loss`: " +
-			`see "A third or all of the disks" in docs/recovery.md`
+			`see "A third or all of the disks" in docs/guides/recovery.md`
 	}
 	return finding
 }

@@ -29,34 +29,49 @@ func InspectSources(ctx context.Context, h *home.Home, pairs []string, mustProbe
 	if len(h.Config.Feed.Sources) == 0 {
 		return SourceView{}, fmt.Errorf("%s has no [[feed.sources]], so this validator abstains on every pair", home.ConfigFileName)
 	}
-	adminCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	validator := admin.NewClient(h.Directory)
-	running, err := validator.GetFeed(adminCtx)
-	isRunning := err == nil && len(running.Pairs) > 0
-	var networkPairs []string
-	if isRunning {
-		for _, status := range running.Pairs {
-			networkPairs = append(networkPairs, status.Pair)
-		}
-	} else if status, err := validator.GetStatus(adminCtx); err == nil {
-		// The check before an upgrade reaches a validator that cannot show its view.
-		networkPairs = status.Committee.Pairs
-	} else if networkPairs, err = store.ReadPairs(h.DataDirectory, h.Genesis); err != nil {
-		return SourceView{}, fmt.Errorf("read the current pairs from the data directory: %w", err)
+	running, networkPairs, err := readNetworkPairs(ctx, h, timeout)
+	if err != nil {
+		return SourceView{}, err
 	}
 	if len(pairs) == 0 {
 		pairs = networkPairs
 	}
-	if isRunning && !mustProbe {
+	if len(running.Pairs) > 0 && !mustProbe {
 		if selected, isComplete := running.SelectPairs(pairs); isComplete {
 			return newSourceView(h, true, selected), nil
 		}
 	}
-	ctx, cancel = context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	inspection, err := feed.Probe(ctx, h.Config.Feed, feed.Options{Period: h.Genesis.Period()}, pairs, networkPairs)
 	return newSourceView(h, false, inspection), err
+}
+
+// ListNetworkPairs returns the current and pending pairs, from the running validator or else from its data directory.
+func ListNetworkPairs(ctx context.Context, h *home.Home, timeout time.Duration) ([]string, error) {
+	_, pairs, err := readNetworkPairs(ctx, h, timeout)
+	return pairs, err
+}
+
+// readNetworkPairs also returns the running validator's last sample, which has no pairs if there is none.
+func readNetworkPairs(ctx context.Context, h *home.Home, timeout time.Duration) (running feed.Inspection, pairs []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	validator := admin.NewClient(h.Directory)
+	if running, err := validator.GetFeed(ctx); err == nil && len(running.Pairs) > 0 {
+		for _, status := range running.Pairs {
+			pairs = append(pairs, status.Pair)
+		}
+		return *running, pairs, nil
+	}
+	// The check before an upgrade reaches a validator that cannot show its view.
+	if status, err := validator.GetStatus(ctx); err == nil {
+		return running, status.Committee.Pairs, nil
+	}
+	if pairs, err = store.ReadPairs(h.DataDirectory, h.Genesis); err != nil {
+		return running, nil, fmt.Errorf("read the current pairs from the data directory: %w", err)
+	}
+	return running, pairs, nil
 }
 
 // newSourceView adds a warning for each source that is configured without a bid and an ask.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/store"
@@ -30,6 +31,17 @@ func TestStoppedNodeFailsFromTheGenesisTimeOn(t *testing.T) {
 	e.home.Config.API.Listen = "127.0.0.1:0"
 	e.home.Config.Metrics.Listen = "127.0.0.1:0"
 	require.Equal(t, SeverityFailure, e.checkStoppedNode().Severity)
+}
+
+func TestRunningNodeWithDamagedRoundsGivesAWarning(t *testing.T) {
+	genesis := chaintest.NewBuilder(4, 1, time.Now().Add(-time.Minute).UnixMilli()).Tip.Genesis
+	e := &examination{home: &home.Home{Genesis: genesis}, status: &schema.Status{LatestRound: 60}}
+	require.Equal(t, SeverityOK, e.checkNode(t.Context()).Severity)
+
+	e.status.HasDamagedRounds = true
+	finding := e.checkNode(t.Context())
+	require.Equal(t, SeverityWarning, finding.Severity)
+	require.Contains(t, finding.Detail, "damaged rounds")
 }
 
 func TestGatewayIsNotRunningIfAnotherNodeAnswersOnItsPort(t *testing.T) {

@@ -160,7 +160,7 @@ func TestLateProposalsOfAFaultyLeaderViolateNoInvariant(t *testing.T) {
 	index := slices.IndexFunc(attack.Rules, func(rule Rule) bool { return slices.Contains(rule.Types, "proposal") })
 	attack.Rules[index].Fields, attack.Rules[index].Delay = nil, 301*time.Millisecond
 
-	// The seed draws the leaders, and an honest incumbent leads every later round.
+	// The seed draws the leaders, and an honest previous leader leads every later round.
 	proposalCount := 0
 	for attack.Seed = 0; proposalCount == 0; attack.Seed++ {
 		require.Less(t, attack.Seed, uint64(30), "no faulty member leads")

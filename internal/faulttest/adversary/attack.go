@@ -34,7 +34,7 @@ type Attack struct {
 	ClockOffsets                   []time.Duration
 	// Faulty lists the nodes whose keys the adversary holds.
 	Faulty []int
-	// RoundTrip and Prices name entries of roundTripLies and priceLies. Empty values are honest.
+	// RoundTrip and Prices name entries of roundTripForgeries and priceForgeries. Empty values are honest.
 	RoundTrip, Prices string
 	// MaxForgedSize, unless 0, discards larger messages of the rules, except for proposals, which only a leader sends.
 	MaxForgedSize int
@@ -65,9 +65,9 @@ const (
 	ActionDrop    Action = "drop"
 	ActionReplace Action = "replace"
 	ActionSend    Action = "send"
-	// ActionSendAsOutsider sends each message over a new connection of a new non-member.
-	ActionSendAsOutsider Action = "send_as_outsider"
-	ActionReconnect      Action = "reconnect"
+	// ActionSendAsNonMember sends each message over a new connection of a new non-member.
+	ActionSendAsNonMember Action = "send_as_outsider"
+	ActionReconnect       Action = "reconnect"
 )
 
 // Target restricts the recipients of a rule by their role when the message is sent.
@@ -114,7 +114,7 @@ type Rule struct {
 	Fields map[string]string
 }
 
-var roundTripLies = map[string]func(node, peer int, actual time.Duration) time.Duration{
+var roundTripForgeries = map[string]func(node, peer int, actual time.Duration) time.Duration{
 	"zero":     func(int, int, time.Duration) time.Duration { return time.Microsecond },
 	"inflated": func(int, int, time.Duration) time.Duration { return time.Minute },
 	"mixed": func(node, _ int, actual time.Duration) time.Duration {
@@ -122,7 +122,7 @@ var roundTripLies = map[string]func(node, peer int, actual time.Duration) time.D
 	},
 }
 
-var priceLies = map[string]func(prices []chain.Price){
+var priceForgeries = map[string]func(prices []chain.Price){
 	"lowest":             func(prices []chain.Price) { copy(prices, slices.Repeat([]chain.Price{chain.MinPrice}, len(prices))) },
 	"highest":            func(prices []chain.Price) { copy(prices, slices.Repeat([]chain.Price{chain.MaxPrice}, len(prices))) },
 	"abstention":         func(prices []chain.Price) { clear(prices) },
@@ -163,8 +163,8 @@ func (a *Attack) installEngine(config *sim.Config) {
 	engine := newEngine(a)
 	config.Adversary = engine
 	config.Observe = engine.observeOutput
-	config.ForgeRoundTrip = roundTripLies[a.RoundTrip]
-	if editPrices := priceLies[a.Prices]; editPrices != nil {
+	config.ForgeRoundTrip = roundTripForgeries[a.RoundTrip]
+	if editPrices := priceForgeries[a.Prices]; editPrices != nil {
 		config.EditSample = func(node int, prices []chain.Price) {
 			if engine.isFaulty[node] {
 				editPrices(prices)
@@ -173,10 +173,10 @@ func (a *Attack) installEngine(config *sim.Config) {
 	}
 }
 
-// Apply makes the Byzantine nodes of another network tell the attack's lies.
+// Apply makes the Byzantine nodes of another network send the attack's forgeries.
 func (a *Attack) Apply(config *sim.Config) { a.adapt(config).installEngine(config) }
 
-// adapt returns the lies of a on the network of config, without its faults. On a larger network each rule's
+// adapt returns the forgeries of a on the network of config, without its faults. On a larger network each rule's
 // senders and recipients repeat.
 func (a *Attack) adapt(config *sim.Config) *Attack {
 	adapted := &Attack{Seed: config.Seed, Committees: config.Committees, EpochRounds: config.EpochRounds,
@@ -217,7 +217,7 @@ func (a *Attack) validate() error {
 		return fmt.Errorf("the attack has %d Committees, Period %v and EpochRounds %d, expected positive values",
 			len(a.Committees), a.Period, a.EpochRounds)
 	}
-	if a.RoundTrip != "" && roundTripLies[a.RoundTrip] == nil || a.Prices != "" && priceLies[a.Prices] == nil {
+	if a.RoundTrip != "" && roundTripForgeries[a.RoundTrip] == nil || a.Prices != "" && priceForgeries[a.Prices] == nil {
 		return fmt.Errorf("the attack has RoundTrip %q and Prices %q, one of which is unknown", a.RoundTrip, a.Prices)
 	}
 	nodes := slices.Clone(a.Faulty)
@@ -242,7 +242,7 @@ func (a *Attack) validate() error {
 
 func (r *Rule) validate() error {
 	if !slices.Contains([]Source{SourceOwn, SourceHonest, SourceQuorum, SourceTimer}, r.On) ||
-		!slices.Contains([]Action{ActionDrop, ActionReplace, ActionSend, ActionSendAsOutsider, ActionReconnect}, r.Action) {
+		!slices.Contains([]Action{ActionDrop, ActionReplace, ActionSend, ActionSendAsNonMember, ActionReconnect}, r.Action) {
 		return fmt.Errorf("source %q or action %q is unknown", r.On, r.Action)
 	}
 	if !slices.Contains([]Target{"", TargetLeader, TargetFollowers}, r.Target) || r.SendersPerView < 0 {

@@ -24,7 +24,7 @@ type builder struct {
 	// height is the message's, or the recipient's if the chain has not reached that. tip and known belong to it.
 	height uint64
 	tip    *chain.Tip
-	known  *heightKnowledge
+	known  *heightObservations
 	// field is being filled in parent, which is element elementIndex if it is in a list.
 	field        *field
 	parent       protoreflect.Message

@@ -76,7 +76,7 @@ var (
 	kindRole = role{choices: []choice{
 		{"matching", func(b *builder) any { return uint64(cmp.Or(b.trigger.kind, uint32(chain.Notarize))) }},
 		newConstant("notarize", uint64(chain.Notarize)), newConstant("nullify", uint64(chain.Nullify)),
-		newConstant("finalize", uint64(chain.Finalize))}}
+		newConstant("finalize", uint64(chain.Finalize)), newConstant("close", uint64(chain.Close))}}
 
 	roundRole = role{choices: slices.Concat([]choice{ownChoice},
 		newOffsets((*builder).getPresentRound, []string{"present", "next", "previous", "two_ahead", "far"}, 0, 1, -1, 2, 1_000_000))}

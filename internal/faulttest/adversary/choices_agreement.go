@@ -76,14 +76,14 @@ var entryRole = role{choices: append([]choice{
 }, listReportChoices()...)}
 
 func listReportChoices() (choices []choice) {
-	for _, name := range slices.Sorted(maps.Keys(reportLies)) {
+	for _, name := range slices.Sorted(maps.Keys(reportForgeries)) {
 		choices = append(choices, choice{name, func(b *builder) any { return b.forgeEntry(b.sender, name) }})
 	}
 	return choices
 }
 
 // findEntry returns the first entry of node, or else that of the next member that has one.
-func (b *builder) findEntry(h *heightKnowledge, node int) []byte {
+func (b *builder) findEntry(h *heightObservations, node int) []byte {
 	for offset := range b.tip.Committee.Members {
 		member := (max(0, b.findMember(node)) + offset) % len(b.tip.Committee.Members)
 		if entries := h.entries[member]; entries != nil {
@@ -128,13 +128,44 @@ var entriesRole = role{phase: phaseEntries, choices: []choice{
 		b.forgeEntry(b.sender, "second")
 		return b.listBlockEntries(true)
 	}},
+	// In a proposal, these commits are made after the reveals that a closure has released.
+	{"late", func(b *builder) any {
+		entries := b.listBlockEntries(false)
+		for index, entry := range entries {
+			if member := getEntryMember(entry); member < len(b.tip.Committee.Members) {
+				if forged := b.forgeEntry(sim.GetKeyNode(b.tip.Committee.Members[member].PublicKey), "lowest_price"); forged != nil {
+					entries[index] = forged
+				}
+			}
+		}
+		return entries
+	}},
 	{"repeated", func(b *builder) any {
 		return slices.Repeat([][]byte{b.findEntry(b.known, b.sender)}, len(b.tip.Committee.Members))
 	}},
 	newConstant("many_empty", make([][]byte, chain.MaxMembers)),
 }}
 
-// fingerprintsRole follows docs/formats.md: a salt of 8 bytes, and 2 bytes of a salted hash of each commit.
+var conflictsRole = role{phase: phaseEntries, choices: []choice{
+	newConstant("none", [][]byte{}),
+	{"faulty", func(b *builder) any {
+		var conflicts [][]byte
+		for _, node := range b.attack.Faulty {
+			conflicts = append(conflicts, b.findEntry(b.known, node), b.forgeEntry(node, "second"))
+		}
+		return conflicts
+	}},
+	{"forged_honest", func(b *builder) any {
+		entry := slices.Clone(b.findEntry(b.known, b.drawHonestNode()))
+		if len(entry) > 0 {
+			entry[len(entry)/3]++
+		}
+		return [][]byte{entry}
+	}},
+	newConstant("many_empty", make([][]byte, 2*chain.MaxMembers)),
+}}
+
+// fingerprintsRole follows docs/reference/formats.md: a salt of 8 bytes, and 2 bytes of a salted hash of each commit.
 var fingerprintsRole = role{phase: phaseSignature, choices: []choice{
 	{"matching", func(b *builder) any { return b.computeFingerprints(func(entry []byte) []byte { return entry }) }},
 	{"mismatching", func(b *builder) any { return b.computeFingerprints(func([]byte) []byte { return nil }) }},

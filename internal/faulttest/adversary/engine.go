@@ -15,14 +15,14 @@ const (
 	// baseActionCount, and actionsPerLinkAndRound on top, bound what one rule does, whatever the rules trigger in each other.
 	baseActionCount        = 4000
 	actionsPerLinkAndRound = 8
-	// outsiderLifetime is how long a non-member stays connected, unless the rule repeats sooner.
-	outsiderLifetime = 5 * time.Minute
+	// nonMemberLifetime is how long a non-member stays connected, unless the rule repeats sooner.
+	nonMemberLifetime = 5 * time.Minute
 )
 
 // engine implements sim.Adversary by the rules of one Attack.
 type engine struct {
 	*sim.Control
-	knowledge
+	observations
 	coverage
 	attack      *Attack
 	isFaulty    []bool
@@ -55,7 +55,9 @@ type trigger struct {
 
 func newEngine(attack *Attack) *engine {
 	nodeCount := attack.getNodeCount()
-	e := &engine{attack: attack, isFaulty: make([]bool, nodeCount), knowledge: newKnowledge(nodeCount), coverage: newCoverage(nodeCount)}
+	e := &engine{
+		attack: attack, isFaulty: make([]bool, nodeCount), observations: newObservations(nodeCount), coverage: newCoverage(nodeCount),
+	}
 	for node := range nodeCount {
 		e.isFaulty[node] = slices.Contains(attack.Faulty, node)
 		if !e.isFaulty[node] {
@@ -74,7 +76,7 @@ func newEngine(attack *Attack) *engine {
 		rule.recipients = slices.DeleteFunc(slices.Clone(e.honestNodes), func(node int) bool {
 			return rule.Recipients != nil && !slices.Contains(rule.Recipients, node)
 		})
-		if rule.Action == ActionSendAsOutsider && len(rule.senders) == 0 {
+		if rule.Action == ActionSendAsNonMember && len(rule.senders) == 0 {
 			// Non-members need no faulty member. The builder signs nothing for an honest sender.
 			rule.senders = e.honestNodes[:1]
 		}
@@ -175,7 +177,7 @@ func (e *engine) fireRule(rule *ruleState, t *trigger, senders, recipients []int
 	if rule.Action == ActionDrop || rule.remainingCount <= 0 || len(senders)*len(recipients) == 0 {
 		return
 	}
-	if rule.Action == ActionSendAsOutsider {
+	if rule.Action == ActionSendAsNonMember {
 		senders = senders[:1]
 	} else if rule.SendersPerView > 0 {
 		senders = slices.DeleteFunc(slices.Clone(senders), func(node int) bool { return !rule.isSenderOfView(node, t.view) })
@@ -232,12 +234,12 @@ func (e *engine) performAction(b *builder) {
 	}
 	e.coverAction(b.recipient, rule.Rule, message)
 	switch {
-	case rule.Action != ActionSendAsOutsider:
+	case rule.Action != ActionSendAsNonMember:
 		e.learnDelivery(b.recipient, message)
 		e.Send(b.sender, b.recipient, message)
 	case rule.RepeatCount > 0:
-		e.SendAsOutsider(b.recipient, rule.Interval, message)
+		e.SendAsNonMember(b.recipient, rule.Interval, message)
 	default:
-		e.SendAsOutsider(b.recipient, outsiderLifetime, message)
+		e.SendAsNonMember(b.recipient, nonMemberLifetime, message)
 	}
 }

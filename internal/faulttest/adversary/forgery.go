@@ -19,11 +19,11 @@ type forgery struct {
 	isSealed bool
 }
 
-// reportLies edit a report that has the present prices and time, and the round of the first honest commit.
-var reportLies = map[string]func(b *builder, reveal *chain.Reveal, round *uint64){
+// reportForgeries edit a report that has the present prices and time, and the round of the first honest commit.
+var reportForgeries = map[string]func(b *builder, reveal *chain.Reveal, round *uint64){
 	"second":           func(*builder, *chain.Reveal, *uint64) {},
 	"per_recipient":    func(b *builder, reveal *chain.Reveal, _ *uint64) { reveal.Salt[2] = byte(b.recipient) },
-	"lowest_price":     func(_ *builder, reveal *chain.Reveal, _ *uint64) { priceLies["lowest"](reveal.Prices) },
+	"lowest_price":     func(_ *builder, reveal *chain.Reveal, _ *uint64) { priceForgeries["lowest"](reveal.Prices) },
 	"abstention":       func(_ *builder, reveal *chain.Reveal, _ *uint64) { clear(reveal.Prices) },
 	"invalid_price":    func(_ *builder, reveal *chain.Reveal, _ *uint64) { reveal.Prices[0] = math.MaxUint32 },
 	"missing_pair":     func(_ *builder, reveal *chain.Reveal, _ *uint64) { reveal.Prices = reveal.Prices[1:] },
@@ -40,7 +40,7 @@ var reportLies = map[string]func(b *builder, reveal *chain.Reveal, round *uint64
 	"last_round":      func(_ *builder, _ *chain.Reveal, round *uint64) { *round = chain.MaxRound },
 }
 
-// forgeEntry returns node's commit or reveal for the lie with the given name, or nil if node cannot sign one.
+// forgeEntry returns node's commit or reveal for the forgery with the given name, or nil if node cannot sign one.
 func (b *builder) forgeEntry(node int, name string) []byte {
 	sealHeight, member := b.tip.SealHeight(), b.findMember(node)
 	if member < 0 || !b.isFaulty[node] {
@@ -55,7 +55,7 @@ func (b *builder) forgeEntry(node int, name string) []byte {
 		reveal := &chain.Reveal{Member: member, Salt: chain.Salt{1, byte(len(h.forgeries))},
 			SampledAtMs: b.getWallTimeMs(), Report: chain.NewExactReport(b.GetTruePrices(b.tip.Committee.Pairs))}
 		round := max(h.firstRound, b.tip.Header.Round+1)
-		reportLies[name](b, reveal, &round)
+		reportForgeries[name](b, reveal, &round)
 		index = len(h.forgeries)
 		h.forgeries = append(h.forgeries, &forgery{node: node, name: key, commit: b.tip.SignCommit(b.GetSigner(node), round, reveal),
 			reveal: reveal})

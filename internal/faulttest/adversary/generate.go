@@ -44,7 +44,7 @@ type NetworkSize struct {
 	PairCount int
 }
 
-// drawNetwork draws everything but the lies.
+// drawNetwork draws everything but the forgeries.
 func (g *generator) drawNetwork(size NetworkSize) {
 	memberCount := size.MemberCount
 	if memberCount == 0 {
@@ -164,13 +164,13 @@ func (g *generator) getMaxOutage() time.Duration {
 	return g.Period * time.Duration(max(4, 9600/g.getNodeCount()/g.getNodeCount()))
 }
 
-func (g *generator) drawLies() {
-	g.RoundTrip = drawOne(g, append(slices.Sorted(maps.Keys(roundTripLies)), "", "zero")...)
-	g.Prices = drawOne(g, append(slices.Sorted(maps.Keys(priceLies)), "", "", "")...)
+func (g *generator) drawForgeries() {
+	g.RoundTrip = drawOne(g, append(slices.Sorted(maps.Keys(roundTripForgeries)), "", "zero")...)
+	g.Prices = drawOne(g, append(slices.Sorted(maps.Keys(priceForgeries)), "", "", "")...)
 }
 
 func (g *generator) drawRules() {
-	g.drawLies()
+	g.drawForgeries()
 	g.Rules = nil
 	if g.drawChance(0.4) {
 		g.Rules = append(g.Rules, g.drawSplitRule())
@@ -192,7 +192,7 @@ func (g *generator) mutateRules(donor *Attack) {
 		index := g.IntN(len(g.Rules))
 		g.Rules = slices.Delete(g.Rules, index, index+1)
 	case draw < 62:
-		g.drawLies()
+		g.drawForgeries()
 	default:
 		redraw := drawOne(g, g.drawFilter, g.drawWindow, g.drawNodes, g.drawTiming, g.drawTiming, g.drawField, g.drawField)
 		redraw(&g.Rules[g.IntN(len(g.Rules))])

@@ -31,8 +31,8 @@ func (g *generator) drawSplitRule() Rule {
 	return rule
 }
 
-// drawLieRule replaces every message of one type by a well-formed one in which several fields are false at once.
-func (g *generator) drawLieRule() Rule {
+// drawForgeryRule replaces every message of one type by a well-formed one in which several fields are false at once.
+func (g *generator) drawForgeryRule() Rule {
 	rule := Rule{On: SourceOwn, Types: []string{drawOne(g, "frozen", "frozen", "proposal", "vote", "nomination", g.drawType())},
 		Action: ActionReplace, Fields: map[string]string{},
 		Delay: drawOne(g, 0, g.drawDuration(20*time.Millisecond, 400*time.Millisecond))}
@@ -51,7 +51,7 @@ func (g *generator) drawRule() Rule {
 	case draw < 1:
 		return g.drawSplitRule()
 	case draw < 4:
-		return g.drawLieRule()
+		return g.drawForgeryRule()
 	case draw < 5:
 		rule := g.drawCertificateRule(g.IntN(2))
 		g.drawNodes(&rule)
@@ -75,7 +75,7 @@ func (g *generator) drawRule() Rule {
 		rule.Message = g.drawType()
 	}
 	if rule.On != SourceOwn && g.drawChance(0.2) {
-		rule.Action = drawOne(g, ActionSendAsOutsider, ActionSendAsOutsider, ActionSendAsOutsider, ActionReconnect)
+		rule.Action = drawOne(g, ActionSendAsNonMember, ActionSendAsNonMember, ActionSendAsNonMember, ActionReconnect)
 		rule.Message = drawOne(g, messageTypes...)
 	}
 	for range drawOne(g, 0, 1, 1, 1, 2, 2, 3) {
@@ -109,18 +109,18 @@ func (g *generator) drawFilter(rule *Rule) {
 	}
 }
 
-// drawMoment favors the moments around a sample time, a fault's start or end, and those of other rules.
-func (g *generator) drawMoment() time.Duration {
-	moment := g.Period * time.Duration(1+g.IntN(faultRoundCount))
+// drawEventTime favors the moments around a sample time, a fault's start or end, and those of other rules.
+func (g *generator) drawEventTime() time.Duration {
+	eventTime := g.Period * time.Duration(1+g.IntN(faultRoundCount))
 	if len(g.Faults) > 0 && g.drawChance(0.6) {
 		fault := drawOne(g, g.Faults...)
-		moment = fault.At + drawOne(g, 0, fault.Duration, fault.Duration)
+		eventTime = fault.At + drawOne(g, 0, fault.Duration, fault.Duration)
 	}
 	if len(g.Rules) > 0 && g.drawChance(0.2) {
 		other := drawOne(g, g.Rules...)
-		moment = max(other.From, other.Until)
+		eventTime = max(other.From, other.Until)
 	}
-	return max(time.Millisecond, moment+drawOne[time.Duration](g, -1, -1, 1)*g.drawDuration(10*time.Millisecond, g.Period/2))
+	return max(time.Millisecond, eventTime+drawOne[time.Duration](g, -1, -1, 1)*g.drawDuration(10*time.Millisecond, g.Period/2))
 }
 
 func (g *generator) drawWindow(rule *Rule) {
@@ -128,9 +128,9 @@ func (g *generator) drawWindow(rule *Rule) {
 	rule.Until = 0
 	rule.IsHeld = false
 	if rule.On == SourceTimer || g.drawChance(0.3) {
-		rule.From = g.drawMoment()
+		rule.From = g.drawEventTime()
 	}
-	if until := g.drawMoment(); rule.On != SourceTimer && until > rule.From && g.drawChance(0.3) {
+	if until := g.drawEventTime(); rule.On != SourceTimer && until > rule.From && g.drawChance(0.3) {
 		rule.Until = until
 		rule.IsHeld = rule.Action != ActionDrop && g.drawChance(0.5)
 	}

@@ -29,6 +29,8 @@ var tactics = []tactic{
 	{drawRules: (*generator).drawSplitAnnouncements, needsFaultyLeader: true},
 	{drawRules: (*generator).drawRelayLoad, needsFaultyLeader: true},
 	{drawRules: (*generator).drawSingleHolders},
+	{drawRules: (*generator).drawCommitsAfterClosure, needsFaultyLeader: true},
+	{drawRules: (*generator).drawSelectiveNotices},
 }
 
 // drawTacticAttack draws a network and the rules of a tactic. Most such networks have no fault, so that every round is within budget.
@@ -67,7 +69,7 @@ func (g *generator) drawSeedWithFaultyLeader(heights string) {
 	}
 }
 
-// drawFirstCandidate returns the node of the first leader draw in docs/formats.md.
+// drawFirstCandidate returns the node of the first leader draw in docs/reference/formats.md.
 func drawFirstCandidate(genesis *chain.Genesis, height uint64, view uint32) int {
 	networkID := genesis.NetworkID()
 	seed := append([]byte("oracle/leader/v2"), networkID[:]...)
@@ -87,7 +89,7 @@ func (g *generator) drawTacticRules(selected tactic) {
 	g.RoundTrip = ""
 	g.Prices = ""
 	if g.drawChance(0.3) {
-		g.drawLies()
+		g.drawForgeries()
 	}
 
 	g.Rules = selected.drawRules(g)
@@ -185,7 +187,7 @@ func (g *generator) drawCertificateRule(age int) Rule {
 func (g *generator) drawInvalidShares() []Rule {
 	heights := drawOne(g, "seal", "seal", "seal", "price", "")
 	targets := g.drawTargets()
-	// The senders are offenders after one round, and later rounds are the most costly part of a run.
+	// The senders are excluded members after one round, and later rounds are the most costly part of a run.
 	until := drawOne[time.Duration](g, 0, 1, 1) * g.Period * 3 / 2
 	rules := []Rule{{On: SourceOwn, Types: []string{"vote", "certificate"}, Heights: heights, Until: until, Action: ActionDrop,
 		Recipients: targets}}
@@ -203,7 +205,7 @@ func (g *generator) drawInvalidShares() []Rule {
 func (g *generator) drawEntriesForLeaders() []Rule {
 	heights := drawOne(g, "price", "price", "")
 	silence := newSilenceRule(heights)
-	// Later rounds have an incumbent, and are the most costly part of a run.
+	// Later rounds have a previous leader, and are the most costly part of a run.
 	silence.Until = drawOne[time.Duration](g, 0, 1, 1) * g.Period * 3 / 2
 	return []Rule{
 		g.drawSingleEntryRule(heights, g.drawTargets()),

@@ -110,11 +110,12 @@ var byteRoles = map[string]role{
 	"entry": entryRole, "entries": entriesRole, "fingerprints": fingerprintsRole, "subscriptions": subscriptionsRole,
 	"hash": hashRole, "block_hash": hashRole, "incarnation_request": hashRole, "base_certificate_request": hashRole,
 	"members": bitmapRole, "entry_request": bitmapRole, "state_request": bitmapRole, "held_reveals": bitmapRole,
+	"absent": bitmapRole, "unawaited": subscriptionsRole, "conflicts": conflictsRole,
 	"share": shareRole, "shares": sharesRole, "signers": signersRole, "signature": signatureRole,
 	"committee": committeeRole, "committees": committeeRole, "committee_request": committeeHashRole, "committee_hash": committeeHashRole,
 	"round": publishedRoundRole, "base": publishedRoundRole, "successor": publishedRoundRole, "transcript": transcriptRole,
 	"headers": publishedRoundRole, "next_committee_hash": committeeHashRole, "handover_of": committeeHashRole,
-	"history_window": historyWindowRole, "jump_proof": hashRole,
+	"history_window": historyWindowRole, "jump_proof": hashRole, "proposals": hashRole,
 }
 
 func (f *field) findChoice(name string) *choice {

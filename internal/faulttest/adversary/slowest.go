@@ -130,7 +130,7 @@ func (s *SlowestSearch) drawAttack(g *generator) *Attack {
 	return &attack
 }
 
-// drawScenario replaces everything but the lies by a new draw of the workload.
+// drawScenario replaces everything but the forgeries by a new draw of the workload.
 func (s *SlowestSearch) drawScenario(g *generator) {
 	config := s.Workload.Draw(uint64(g.Uint32())).Config
 	g.Attack = *g.adapt(&config)

@@ -91,9 +91,9 @@ func (m *machine) rewriteCommit(r *round, to []chain.MemberKey, message *wire.Me
 		commit.Signature = m.node.Signer.Sign(commit.Digest[:])
 		m.sendFaulty(BadSignature, second, newEntryMessage(message.Height, commit.Encode()))
 		m.sendMessage(first, message)
-	case m.hasBehavior(LieClock) && r.report != nil:
+	case m.hasBehavior(ForgeClock) && r.report != nil:
 		roundShift := []uint64{0, 0, 1, 1000}[m.drawShared(message.Height)%4]
-		m.sendFaulty(LieClock, to, m.forgeCommit(r, commit.Round+roundShift, m.drawClockError(message.Height).Milliseconds()))
+		m.sendFaulty(ForgeClock, to, m.forgeCommit(r, commit.Round+roundShift, m.drawClockError(message.Height).Milliseconds()))
 	default:
 		m.sendMessage(to, message)
 	}

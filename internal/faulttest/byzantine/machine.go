@@ -113,7 +113,7 @@ func (m *machine) Advance(now replica.Instant) *replica.Output {
 	for _, r := range m.listOpenRounds() {
 		m.revealForgery(r)
 	}
-	if m.hasBehavior(LieSync) {
+	if m.hasBehavior(ForgeSync) {
 		for _, job := range output.SyncJobs {
 			m.serveForgedRound(job)
 		}

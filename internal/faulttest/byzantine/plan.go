@@ -16,7 +16,7 @@ type Behavior string
 
 // The behaviors. SilentLeader, SlowLeader and Censor also send the member's entry late and to only
 // some peers, because no view has a leader until view 0 fails.
-// Equivocate, Censor, LieSync, SilentLeader and BadSignature also apply to the messages of a restart.
+// Equivocate, Censor, ForgeSync, SilentLeader and BadSignature also apply to the messages of a restart.
 const (
 	// Skew reports the true price shifted by Plan.SkewBps.
 	Skew Behavior = "skew"
@@ -50,10 +50,10 @@ const (
 	WithholdCertificates Behavior = "withhold_certificates"
 	// BadSignature sends commits, votes and certificates that do not verify.
 	BadSignature Behavior = "bad_signature"
-	// LieClock sends false ticks, wall times, commit rounds and sampling times, and requests needless restarts.
-	LieClock Behavior = "lie_clock"
-	// LieSync claims false heights, fences and ballots, and serves forged rounds.
-	LieSync Behavior = "lie_sync"
+	// ForgeClock sends false ticks, wall times, commit rounds and sampling times, and requests needless restarts.
+	ForgeClock Behavior = "lie_clock"
+	// ForgeSync claims false heights, fences and ballots, and serves forged rounds.
+	ForgeSync Behavior = "lie_sync"
 	// Flood sends valid, replayed and malformed messages at Plan.FloodRate.
 	Flood Behavior = "flood"
 	// NonMember sends commits, reveals and votes while the node is outside the committee.
@@ -62,7 +62,8 @@ const (
 
 // Behaviors lists every behavior.
 var Behaviors = []Behavior{Skew, Extreme, Abstain, CopyPrevious, CopyCommit, LateCommit, BadReveal, WithholdReveal,
-	SelectiveSend, Equivocate, SilentLeader, SlowLeader, Censor, BadSignature, LieClock, LieSync, Flood, NonMember, WithholdCertificates}
+	SelectiveSend, Equivocate, SilentLeader, SlowLeader, Censor, BadSignature, ForgeClock, ForgeSync, Flood, NonMember,
+	WithholdCertificates}
 
 // ParseBehavior returns the behavior with the given name.
 func ParseBehavior(name string) (Behavior, error) {

@@ -13,13 +13,13 @@ import (
 
 // rewriteFenceAnswer answers from a false height, and with the bounds that shorten or lengthen a fence most.
 func (m *machine) rewriteFenceAnswer(to []chain.MemberKey, message *wire.Message) {
-	if !m.hasBehavior(LieSync) {
+	if !m.hasBehavior(ForgeSync) {
 		m.sendMessage(to, message)
 		return
 	}
 	bound := []uint64{0, chain.MaxRound}[m.random.IntN(2)]
 	answer := &wire.FenceAnswer{Nonce: message.GetFenceAnswer().Nonce, TickBound: bound, StartHorizon: bound}
-	m.sendFaulty(LieSync, to, &wire.Message{Height: m.drawFalseHeight(message.Height),
+	m.sendFaulty(ForgeSync, to, &wire.Message{Height: m.drawFalseHeight(message.Height),
 		Incarnation: message.Incarnation + m.random.Uint64N(2), Body: &wire.Message_FenceAnswer{FenceAnswer: answer}})
 }
 
@@ -32,7 +32,7 @@ func forgeRestartRequest(status *wire.Status) {
 
 // rewriteRestartMessage gives half of the peers another version of a message of a restart, or none.
 func (m *machine) rewriteRestartMessage(to []chain.MemberKey, message *wire.Message) {
-	behaviors := slices.DeleteFunc([]Behavior{Equivocate, Censor, LieSync, SilentLeader, BadSignature}, func(behavior Behavior) bool {
+	behaviors := slices.DeleteFunc([]Behavior{Equivocate, Censor, ForgeSync, SilentLeader, BadSignature}, func(behavior Behavior) bool {
 		return !m.hasBehavior(behavior)
 	})
 	if len(behaviors) == 0 {
@@ -62,7 +62,7 @@ func (m *machine) forgeRestartMessage(behavior Behavior, message *wire.RestartMe
 		parent = &chain.Round{Header: *m.node.Genesis.Header()}
 	}
 	ballot := restart.NewTipBallot(parent, nil)
-	if behavior == LieSync {
+	if behavior == ForgeSync {
 		ballot.Rank = restart.Rank{Incarnation: tip.Incarnation, Height: tip.Header.Height + 2, Level: 1 + m.random.Uint32N(3)}
 	}
 

@@ -22,18 +22,18 @@ func (m *machine) drawFalseHeight(height uint64) uint64 {
 
 func (m *machine) rewriteStatus(to []chain.MemberKey, message *wire.Message) {
 	height := message.Height
-	if m.hasBehavior(LieClock) {
+	if m.hasBehavior(ForgeClock) {
 		message = proto.CloneOf(message)
 		status := message.GetStatus()
 		// One round early is the false tick that could skip a round. A tick of 0 withholds the member's weight.
 		status.Tick = []uint64{status.Tick + 1, status.Tick + 1, status.Tick + 3, 0}[m.drawShared(status.Tick)%4]
 		status.WallTimeMs += m.drawClockError(height).Milliseconds()
 		forgeRestartRequest(status)
-		m.config.CountFiring(LieClock)
+		m.config.CountFiring(ForgeClock)
 	}
-	if m.hasBehavior(LieSync) {
+	if m.hasBehavior(ForgeSync) {
 		message = &wire.Message{Height: m.drawFalseHeight(height), Body: message.Body}
-		m.config.CountFiring(LieSync)
+		m.config.CountFiring(ForgeSync)
 	}
 	if m.hasBehavior(SelectiveSend) {
 		message = proto.CloneOf(message)
@@ -77,6 +77,6 @@ func (m *machine) serveForgedRound(job replica.SyncJob) {
 	}
 	response := &wire.SyncResponse{Rounds: []*wire.SyncedRound{{Round: forged.Encode()}},
 		IsRepair: job.Message.GetSyncRequest().GetIsRepair()}
-	m.sendFaulty(LieSync, []chain.MemberKey{job.Peer},
+	m.sendFaulty(ForgeSync, []chain.MemberKey{job.Peer},
 		&wire.Message{Height: forged.Header.Height + 1, Body: &wire.Message_SyncResponse{SyncResponse: response}})
 }

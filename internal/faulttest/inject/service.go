@@ -1,5 +1,5 @@
 // Package inject supervises the processes of a fault test, and applies timed faults to them and to
-// their disks. oracle-lab and oracle-check share it. It judges nothing.
+// their disks. oracle-lab and oracle-check share it. It verifies nothing.
 package inject
 
 import (

@@ -66,16 +66,18 @@ func (f *Fault) findEnd(period time.Duration) (end time.Duration, isDisturbing b
 
 // isDisturbed reports whether a fault can affect n at any time from start to now.
 func (s *simulation) isDisturbed(n *node, start time.Duration) bool {
-	return slices.ContainsFunc(s.config.Faults, func(fault Fault) bool {
-		end, isDisturbing := fault.findEnd(s.config.Period)
-		return isDisturbing && fault.At <= s.now && end >= start && slices.Contains(fault.Nodes, n.id)
-	})
+	return slices.ContainsFunc(s.config.Faults, func(fault Fault) bool { return fault.disturbs(n, start, s.now, s.config.Period) })
+}
+
+// disturbs reports whether f can affect n at any time from start to now.
+func (f *Fault) disturbs(n *node, start, now, period time.Duration) bool {
+	end, isDisturbing := f.findEnd(period)
+	return isDisturbing && f.At <= now && end >= start && slices.Contains(f.Nodes, n.id)
 }
 
 // noteClockStep is called at the start and at the end of a step of n's clock. Clocks that are ahead at
 // about the same time can start rounds early, if they reach a third of the weight with the faulty members.
 func (s *simulation) noteClockStep(n *node) {
-	n.hasSteppedSinceCommit = true
 	if s.now > n.clockSuspectUntil {
 		n.fastestClock = 0
 	}

@@ -42,12 +42,26 @@ func TestThirdFailedViewOfAnHonestLeaderIsAViolation(t *testing.T) {
 	require.Panics(t, check)
 }
 
-func TestOnlyAQuorumOfFastClocksExcusesLaterRounds(t *testing.T) {
+func TestOnlyAQuorumOfFastClocksExemptsLaterRounds(t *testing.T) {
 	const step = 24 * time.Hour
 	s := newIdleSimulation(t)
 	s.config.Faults = []Fault{{Nodes: ListNodes(0, 2), Effect: ClockStep{Min: step, Max: step}}}
-	require.Equal(t, time.Minute, s.findLatestPulseTime())
+	require.Equal(t, time.Minute, s.findLatestTickQuorumTime())
 
 	s.nodes[3].isByzantine = true
-	require.Equal(t, step+time.Minute, s.findLatestPulseTime())
+	require.Equal(t, step+time.Minute, s.findLatestTickQuorumTime())
+}
+
+func TestWithheldFirmPriceIsAViolation(t *testing.T) {
+	const estimate, outlier = chain.MinPrice, chain.MaxPrice
+	s := newIdleSimulation(t)
+	checkUnpriced := func(prices ...chain.Price) func() {
+		var reveals []*chain.Reveal
+		for member, price := range prices {
+			reveals = append(reveals, &chain.Reveal{Member: member, Report: chain.NewExactReport([]chain.Price{price})})
+		}
+		return func() { s.checkResults(s.head, &chain.Round{Results: []chain.Result{{Estimate: estimate}}}, reveals) }
+	}
+	require.NotPanics(t, checkUnpriced(estimate, estimate, outlier, outlier))
+	require.Panics(t, checkUnpriced(estimate, estimate, estimate, outlier))
 }

@@ -68,6 +68,8 @@ type Config struct {
 	Intercept func(packet Packet) time.Duration
 	// Observe, if not nil, sees each output before the node performs it.
 	Observe func(now time.Duration, node int, output *replica.Output)
+	// WrapSigner, if not nil, returns the signer of a process that starts.
+	WrapSigner func(node int, signer chain.Signer) chain.Signer
 	// EditSample, if not nil, may change the prices that a node's sources return.
 	EditSample func(node int, prices []chain.Price)
 	// Trace, if not nil, receives one line per step of the execution.

@@ -10,9 +10,9 @@ import (
 
 // Limits that the transport puts on an adversary.
 const (
-	maxOutsiderCount     = 256
+	maxNonMemberCount    = 256
 	minReconnectInterval = 500 * time.Millisecond
-	firstOutsiderID      = 1 << 15
+	firstNonMemberID     = 1 << 15
 )
 
 // Adversary controls the nodes in Config.Byzantine. Each of them runs an unmodified replica, whose
@@ -28,8 +28,8 @@ type Adversary interface {
 // Control is what an Adversary can do. It holds no honest key, and sees no honest node's disk.
 type Control struct {
 	s *simulation
-	// outsiderCount counts the keys that non-members have used.
-	outsiderCount int
+	// nonMemberCount counts the keys that non-members have used.
+	nonMemberCount int
 }
 
 // Now returns the time since the genesis time.
@@ -88,27 +88,27 @@ func (c *Control) Reconnect(from, to int) {
 	}
 }
 
-// SendAsOutsider connects a new non-member key to a node for lifetime, and sends messages over that connection.
-func (c *Control) SendAsOutsider(to int, lifetime time.Duration, messages ...*wire.Message) {
+// SendAsNonMember connects a new non-member key to a node for lifetime, and sends messages over that connection.
+func (c *Control) SendAsNonMember(to int, lifetime time.Duration, messages ...*wire.Message) {
 	s, n := c.s, c.s.nodes[to]
-	if n.machine == nil || n.pauseCount > 0 || n.outsiderCount == maxOutsiderCount {
+	if n.machine == nil || n.pauseCount > 0 || n.nonMemberCount == maxNonMemberCount {
 		return
 	}
-	c.outsiderCount++
-	n.outsiderCount++
-	id := firstOutsiderID + c.outsiderCount%firstOutsiderID
-	outsider := &node{id: id, name: "outsider", keys: fakeKeys{key: NewMemberKey(id)}}
-	n.inbox = append(n.inbox, input{kind: inputConnect, peer: outsider})
+	c.nonMemberCount++
+	n.nonMemberCount++
+	id := firstNonMemberID + c.nonMemberCount%firstNonMemberID
+	nonMember := &node{id: id, name: "outsider", keys: fakeKeys{key: NewMemberKey(id)}}
+	n.inbox = append(n.inbox, input{kind: inputConnect, peer: nonMember})
 	for _, message := range messages {
 		if measureMessage(message) <= s.readLimits.MessageBytes {
-			n.inbox = append(n.inbox, input{kind: inputMessage, peer: outsider, message: message, startsPacket: true})
+			n.inbox = append(n.inbox, input{kind: inputMessage, peer: nonMember, message: message, startsPacket: true})
 		}
 	}
 	s.wakeNode(n, s.now)
 	s.schedule(s.now+lifetime, func() {
-		n.outsiderCount--
+		n.nonMemberCount--
 		if n.machine != nil {
-			n.inbox = append(n.inbox, input{kind: inputDisconnect, peer: outsider})
+			n.inbox = append(n.inbox, input{kind: inputDisconnect, peer: nonMember})
 			s.wakeNode(n, s.now)
 		}
 	})

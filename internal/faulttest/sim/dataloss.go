@@ -20,6 +20,22 @@ func (s *simulation) getHorizon(n *node) uint64 {
 	return uint64(max(n.readElapsed(s.now)+n.wallOffset+spread+min(maxLead, s.config.Period/3), 0) / s.config.Period)
 }
 
+// checkRoundFollowsClocks requires the premise of the fence before n signs for round in state: without faulty members,
+// round has been due, within the lead, on the clocks of more than a third of that committee.
+func (s *simulation) checkRoundFollowsClocks(n *node, state *heightState, round uint64) {
+	lead := min(max(300*time.Millisecond, time.Duration(len(state.committee.Members))*time.Millisecond), s.config.Period/3)
+	var weight uint64
+	for id, other := range s.nodes[:s.idCount] {
+		if max(other.highestWall, other.readElapsed(s.now)+other.wallOffset)+lead >= s.config.GetSampleTime(round) {
+			weight += state.weights[id]
+		}
+	}
+	if 3*weight <= state.totalWeight && !s.hasByzantineNodes() {
+		s.failf(InvariantOrder, "node %s signs for round %d, which is due on the clocks of weight %d of %d",
+			n.name, round, weight, state.totalWeight)
+	}
+}
+
 // applyDiskFault damages the disk of the stopped node n, unless that would break an assumption of the protocol.
 func (s *simulation) applyDiskFault(n *node, fault DiskFault, snapshot disk) {
 	switch fault {
@@ -58,11 +74,11 @@ func (s *simulation) hasWrongClocks() bool {
 // Any number of nodes may, except across a handover, or if their fences can fail. Then they count as faulty,
 // and must stay below a third with the faulty members.
 func (s *simulation) admitForgetting(n *node, keptRound uint64, canFenceFail bool) bool {
-	isForgetful := func(other *node) bool {
+	hasLostState := func(other *node) bool {
 		return other == n || other.isByzantine || other.forgottenRound != 0 && other.disk.getLatestRound() <= other.forgottenRound
 	}
 	crossesHandover := !s.config.AllowsLossAcrossHandovers && s.mayHaveHandoverAbove(keptRound)
-	isFaulty := func(other *node) bool { return isForgetful(other) || s.isStoppedForever(other.id) }
+	isFaulty := func(other *node) bool { return hasLostState(other) || s.isStoppedForever(other.id) }
 	if (canFenceFail || crossesHandover) && !s.isWithinBudget(isFaulty) {
 		return false
 	}
@@ -70,7 +86,7 @@ func (s *simulation) admitForgetting(n *node, keptRound uint64, canFenceFail boo
 	for _, other := range s.nodes {
 		n.forgottenRound = max(n.forgottenRound, s.getHorizon(other), other.highestHorizon)
 	}
-	if !s.isWithinBudget(isForgetful) {
+	if !s.isWithinBudget(hasLostState) {
 		s.droppableRound = max(s.droppableRound, n.forgottenRound)
 	}
 	if canFenceFail {
@@ -124,7 +140,7 @@ func (AcceptDataLoss) apply(s *simulation, nodes []*node, _ time.Duration) {
 
 // acceptDataLoss reports whether n needs no acceptance any more. Operators accept nothing while a handover may be unpublished.
 func (s *simulation) acceptDataLoss(n *node) bool {
-	if n.machine == nil || !s.isStillSittingOut(n) {
+	if n.machine == nil || !s.isStillFenced(n) {
 		return true
 	}
 	if !s.admitForgetting(n, s.head.tip.Header.Round, false) {
@@ -137,16 +153,24 @@ func (s *simulation) acceptDataLoss(n *node) bool {
 }
 
 // Restore gives the nodes the published chain and every committee document, as from a gateway, and restarts the running ones.
-// It skips a node whose stored rounds are on another branch.
+// Like `oracle restore`, it truncates the rounds that a restart has dropped. It skips a node that is on any other branch.
 type Restore struct{}
 
 func (Restore) apply(s *simulation, nodes []*node, _ time.Duration) {
 	for _, n := range nodes {
-		count, rounds := len(n.disk.rounds), s.result.Rounds
-		if count >= len(rounds) || count > 0 && n.disk.rounds[count-1].Round.Header.Hash() != rounds[count-1].Round.Header.Hash() {
+		stored, rounds := n.disk.rounds, s.result.Rounds
+		count := min(len(stored), len(rounds))
+		for count > 0 && (isInGap(stored[count-1]) || stored[count-1].Round.Header.Hash() != rounds[count-1].Round.Header.Hash()) {
+			count--
+		}
+		if count == len(rounds) ||
+			count < len(stored) && stored[len(stored)-1].Round.Header.Incarnation >= s.head.tip.Header.Incarnation {
 			continue
 		}
 		s.stopNode(n, false)
+		if count < len(stored) {
+			s.truncateDisk(n, 2*uint64(count))
+		}
 		for _, published := range rounds[count:] {
 			n.disk.rounds = append(n.disk.rounds, replica.Published{Round: published.Round, Transcript: published.Transcript})
 		}
@@ -160,13 +184,13 @@ func (s *simulation) resumeByOperators() {
 	s.hasCalledOperators = true
 	// Without a handover the committee is known, and the network resumes also if no gateway has the rounds.
 	if len(s.committees) > 1 || s.random.IntN(2) == 0 {
-		Restore{}.apply(s, slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !s.isStillSittingOut(n) }), 0)
+		Restore{}.apply(s, slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !s.isStillFenced(n) }), 0)
 	}
 	s.undoAfter(2*restartDelay, func() {
 		s.isDataLossAccepted = true
 		for _, n := range s.nodes {
 			s.isDataLossAccepted = s.acceptDataLoss(n) && s.isDataLossAccepted
-			if n.machine != nil && s.isStillSittingOut(n) {
+			if n.machine != nil && s.isStillFenced(n) {
 				s.resumeRound = max(s.resumeRound, n.lostRound+1)
 			}
 		}
@@ -176,25 +200,26 @@ func (s *simulation) resumeByOperators() {
 // noteStart bounds the rounds in which the new process of n, or one whose clock has stepped, may refuse to sign.
 func (s *simulation) noteStart(n *node) {
 	n.startCount++
+	n.highestWall = max(n.highestWall, n.readElapsed(s.now)+n.wallOffset)
 	n.highestHorizon = max(n.highestHorizon, s.getHorizon(n))
 	if n.disk.isLogLost || n.lostRound != 0 && s.hasWrongClocks() {
 		n.lostRound = n.highestHorizon
 	}
 }
 
-// isSittingOut reports whether n may refuse to sign, also in a restart, while the instance with stamp is open.
-func (n *node) isSittingOut(stamp uint64) bool { return stamp <= n.lostRound }
+// isFenced reports whether n may refuse to sign, also in a restart, while the instance with stamp is open.
+func (n *node) isFenced(stamp uint64) bool { return stamp <= n.lostRound }
 
-// isStillSittingOut uses the node's own rounds, because faulty members may have published a round among themselves.
-func (s *simulation) isStillSittingOut(n *node) bool {
-	return n.lostRound != 0 && n.isSittingOut(s.getNodeStamp(n))
+// isStillFenced uses the node's own rounds, because faulty members may have published a round among themselves.
+func (s *simulation) isStillFenced(n *node) bool {
+	return n.lostRound != 0 && n.isFenced(s.getNodeStamp(n))
 }
 
 // mayBeFenced reports whether n need not have signed the round of header. A start fences the instance that is
 // open then, which can outlast the start only by skipping rounds.
 func (s *simulation) mayBeFenced(n *node, header *chain.Header) bool {
 	stamp := s.getHeaderState(header).stamp
-	return n.isSittingOut(stamp) || n.startCount > 1 && stamp < header.Round && stamp <= n.highestHorizon
+	return n.isFenced(stamp) || n.startCount > 1 && stamp < header.Round && stamp <= n.highestHorizon
 }
 
 // getNodeStamp returns the stamp of the slot after the newest round of n, without a restart.

@@ -19,7 +19,15 @@ type disk struct {
 	rounds    []replica.Published
 	log       []*wire.Record
 	isLogLost bool
+	// knownHeaders supplies the hashes of the gaps, which stand for the stored proofs of the jumps.
+	knownHeaders map[chain.Hash]*publishedRound
+	// unsyncedCount records at the end of log do not survive a power loss.
+	unsyncedCount int
 }
+
+func (d *disk) getSyncedLog() []*wire.Record { return d.log[:len(d.log)-d.unsyncedCount] }
+
+func (d *disk) dropUnsyncedRecords() { d.log, d.unsyncedCount = d.getSyncedLog(), 0 }
 
 func (d *disk) LatestHeight() uint64 { return 2 * uint64(len(d.rounds)) }
 
@@ -56,7 +64,7 @@ func (d *disk) getLatestRound() uint64 {
 }
 
 func (d *disk) takeSnapshot() disk {
-	return disk{slices.Clone(d.committees), slices.Clone(d.rounds), slices.Clone(d.log), d.isLogLost}
+	return disk{slices.Clone(d.committees), slices.Clone(d.rounds), slices.Clone(d.getSyncedLog()), d.isLogLost, d.knownHeaders, 0}
 }
 
 // getLogStart returns the start record that counts, or nil.
@@ -69,9 +77,9 @@ func (d *disk) getLogStart() *wire.LogStart {
 	return nil
 }
 
-// hasRecord reports whether the log holds a record of height that satisfies isMatch.
+// hasRecord reports whether the log holds a synced record of height that satisfies isMatch.
 func (d *disk) hasRecord(height uint64, isMatch func(record *wire.Record) bool) bool {
-	for _, record := range slices.Backward(d.log) {
+	for _, record := range slices.Backward(d.getSyncedLog()) {
 		if record.Height == height && isMatch(record) {
 			return true
 		}

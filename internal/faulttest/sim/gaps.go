@@ -22,19 +22,48 @@ func (d *disk) keepRounds(count int) {
 	d.rounds = slices.Clip(d.rounds[:count])
 }
 
-// ListHandovers implements blocksync.Prover. It ends at a handover in a gap.
+// ListHandovers implements blocksync.Prover. Like the store, it keeps those of each jump.
 func (d *disk) ListHandovers(committeeHash chain.Hash, limit int) (handovers []chain.CertifiedHeader, _ error) {
 	for _, published := range d.rounds {
-		if round := published.Round; round != nil && round.Header.IsHandover() && round.Header.CommitteeHash == committeeHash {
-			handovers, committeeHash = append(handovers, chain.NewCertifiedHeader(round)), round.Header.NextCommitteeHash
+		var known []chain.CertifiedHeader
+		if published.Jump != nil {
+			known = slices.Clip(published.Jump.Handovers)
+		}
+		if round := published.Round; round != nil && round.Header.IsHandover() {
+			known = append(known, chain.NewCertifiedHeader(round))
+		}
+		for _, handover := range known {
+			if handover.CommitteeHash == committeeHash {
+				handovers, committeeHash = append(handovers, handover), handover.NextCommitteeHash
+			}
 		}
 	}
 	return handovers[:min(limit, len(handovers))], nil
 }
 
-// ProveHistory implements blocksync.Prover. It fails until the backfill has ended.
+// FindGapStart implements blocksync.Prover.
+func (d *disk) FindGapStart(height uint64) uint64 {
+	for height > 2 && isInGap(d.rounds[height/2-1]) && isInGap(d.rounds[height/2-2]) {
+		height -= 2
+	}
+	return height
+}
+
+// precedesUnprovenGap reports whether the rounds between index and a later jump without a proof have a gap.
+func (d *disk) precedesUnprovenGap(index uint64) (hasGap bool) {
+	for _, published := range d.rounds[index:] {
+		if hasGap && published.Jump != nil && published.Jump.IsUnproven {
+			return true
+		}
+		hasGap = hasGap || isInGap(published)
+	}
+	return false
+}
+
+// ProveHistory implements blocksync.Prover. Like the store, it fails only for a leaf in a gap or before an unproven one,
+// because the proof of a jump has the hashes that the proofs of earlier leaves need.
 func (d *disk) ProveHistory(treeSize, index uint64) (chain.HistoryProof, error) {
-	if treeSize >= uint64(len(d.rounds)) || slices.ContainsFunc(d.rounds, isInGap) {
+	if treeSize >= uint64(len(d.rounds)) || index >= treeSize || isInGap(d.rounds[index]) || d.precedesUnprovenGap(index) {
 		return chain.HistoryProof{}, errGap
 	}
 	var hashes []tlog.Hash
@@ -44,12 +73,24 @@ func (d *disk) ProveHistory(treeSize, index uint64) (chain.HistoryProof, error) 
 		}
 		return found, nil
 	})
-	for leafIndex, child := range d.rounds[1 : treeSize+1] {
-		completed, _ := tlog.StoredHashesForRecordHash(int64(leafIndex), tlog.Hash(child.Round.Header.ParentLeaf()),
-			reader) // reader never fails.
+	for leafIndex, child := range d.listHeaders()[1 : treeSize+1] {
+		completed, _ := tlog.StoredHashesForRecordHash(int64(leafIndex), tlog.Hash(child.ParentLeaf()), reader) // reader never fails.
 		hashes = append(hashes, completed...)
 	}
 	return chain.ProveHistory(treeSize, index, reader)
+}
+
+// listHeaders returns a header for each element of d.rounds, also in the gaps.
+func (d *disk) listHeaders() []*chain.Header {
+	headers := make([]*chain.Header, len(d.rounds))
+	for index, published := range slices.Backward(d.rounds) {
+		if isInGap(published) {
+			headers[index] = d.knownHeaders[headers[index+1].PreviousHash].tip.Header
+		} else {
+			headers[index] = &published.Round.Header
+		}
+	}
+	return headers
 }
 
 // isAncestor follows the hash links from later, whose ancestors are published.
@@ -65,10 +106,22 @@ func (s *simulation) storeRound(n *node, published replica.Published) {
 	published = s.checkPublication(n, published)
 	if published.Jump != nil {
 		s.result.JumpCount++
+		n.disk.knownHeaders = s.published
+		if published.Jump.IsUnproven {
+			s.result.UnprovenJumpCount++
+			n.disk.hideUnlinkedRounds(&published.Round.Header)
+		}
 		n.disk.rounds = append(n.disk.rounds, make([]replica.Published, int(published.Round.Header.Height/2)-1-len(n.disk.rounds))...)
 		s.scheduleBackfill(n)
 	}
 	n.disk.rounds = append(n.disk.rounds, published)
+}
+
+// hideUnlinkedRounds precedes a jump to next without a proof. Like the store, the disk then reads no round that a restart may have dropped.
+func (d *disk) hideUnlinkedRounds(next *chain.Header) {
+	if count := len(d.rounds); count > 0 && d.rounds[count-1].Round.Header.Incarnation != next.Incarnation {
+		d.rounds = make([]replica.Published, count)
+	}
 }
 
 // scheduleBackfill stands for the driver's backfill, which the replica does not see. It repeats while n has a gap.

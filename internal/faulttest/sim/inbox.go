@@ -46,7 +46,6 @@ func (s *simulation) applyBatch(n *node, now replica.Instant) {
 			if in.startsPacket {
 				n.keys.busyTime += s.config.Costs.Packet
 			}
-			s.noteClockReading(n, in.peer, in.message.GetStatus())
 			n.machine.Receive(now, in.peer.keys.key, in.message)
 		case inputConnect:
 			n.machine.Connect(now, in.peer.keys.key)

@@ -35,7 +35,7 @@ func (s *simulation) waitForStability() {
 	}
 	s.tracef(nil, "the network has been stable since %v", s.lastDisturbance)
 	s.result.StableAt = s.lastDisturbance
-	fastestClock := min(s.fastestClock, s.findLatestPulseTime())
+	fastestClock := min(s.fastestClock, s.findLatestTickQuorumTime())
 	for _, n := range s.nodes {
 		fastestClock = max(fastestClock, n.readElapsed(s.lastDisturbance)+n.wallOffset)
 	}
@@ -67,8 +67,8 @@ func (s *simulation) waitForStability() {
 
 // needsLostMembers reports whether a quorum needs members that have lost votes. They must not help out, so it may wait for operators.
 func (s *simulation) needsLostMembers() bool {
-	return slices.ContainsFunc(s.nodes, s.isStillSittingOut) &&
-		!s.isWithinBudget(func(n *node) bool { return n.isByzantine || s.isStoppedForever(n.id) || s.isStillSittingOut(n) })
+	return slices.ContainsFunc(s.nodes, s.isStillFenced) &&
+		!s.isWithinBudget(func(n *node) bool { return n.isByzantine || s.isStoppedForever(n.id) || s.isStillFenced(n) })
 }
 
 // findRoundAfterDeadline returns the first round that is sampled a whole deadline after at.
@@ -109,9 +109,9 @@ func (s *simulation) getFirstCommonRound() uint64 {
 	return s.findRoundAfterDeadline(s.config.MaxClockOffset)
 }
 
-// findLatestPulseTime bounds the sample time of any round that stepped clocks can have started. A pulse needs the ticks of
+// findLatestTickQuorumTime bounds the sample time of any round that stepped clocks can have started. A tick quorum needs the ticks of
 // a quorum, and an honest member ticks at most a period and twice max_clock_skew ahead of its own clock.
-func (s *simulation) findLatestPulseTime() time.Duration {
+func (s *simulation) findLatestTickQuorumTime() time.Duration {
 	leads := make([]time.Duration, s.idCount)
 	for _, fault := range s.config.Faults {
 		step, _ := fault.Effect.(ClockStep)
@@ -176,11 +176,17 @@ func (s *simulation) waitForRound(round uint64, deadline time.Duration) {
 }
 
 // findDeadline returns when round is required. A clock that lags by over half a period defers that by the excess.
+// If rounds overlap, so does that of a retired node, less the 1/16 of a period that each round since the handover has caught up.
 func (s *simulation) findDeadline(round uint64, nodes []*node) time.Duration {
 	dueAt := s.config.GetSampleTime(round) + s.config.getDeadline()
 	deadline := dueAt
-	for _, n := range nodes {
-		deadline = max(deadline, n.findTime(dueAt-s.config.Period/2-n.wallOffset))
+	for _, n := range s.nodes {
+		switch clockDeadline := n.findTime(dueAt - s.config.Period/2 - n.wallOffset); {
+		case slices.Contains(nodes, n):
+			deadline = max(deadline, clockDeadline)
+		case n.isRetired && s.config.Deadline != 0:
+			deadline = max(deadline, clockDeadline-time.Duration(round-min(round, n.disk.getLatestRound()))*s.config.Period/16)
+		}
 	}
 	return deadline
 }
@@ -212,13 +218,13 @@ func (s *simulation) monitorRound(round uint64) {
 	s.schedule(s.findDeadline(round, s.listHealthyNodes(isTimely)), func() {
 		for _, n := range s.nodes {
 			// The round is the newest one, or in progress.
-			if s.isStillSittingOut(n) || n.lostRound != 0 && n.isSittingOut(s.head.tip.Header.PreviousRound+1) {
+			if s.isStillFenced(n) || n.lostRound != 0 && n.isFenced(s.head.tip.Header.PreviousRound+1) {
 				n.satOutAt = s.now
 			}
 		}
 		isWithinBudget := s.isWithinBudget(func(n *node) bool {
 			// With slow clocks, a loss can pass before the first deadline of overlapping rounds.
-			isLossRecent := s.config.Deadline != 0 && n.lostRound != 0 && n.isSittingOut(round-min(round, uint64(s.genesis.WindowSize())))
+			isLossRecent := s.config.Deadline != 0 && n.lostRound != 0 && n.isFenced(round-min(round, uint64(s.genesis.WindowSize())))
 			return n.isByzantine || !isTimely(n) || isLossRecent || n.satOutAt > max(0, start-s.config.Period)
 		})
 		if !isWithinBudget || s.fastestClock > 0 && round < s.findRoundAfterDeadline(s.fastestClock) {

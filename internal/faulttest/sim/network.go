@@ -152,7 +152,7 @@ func (s *simulation) transmitMessage(n *node, recipients []int, message *wire.Me
 	s.checkMessageSize(n, message, byteCount)
 	s.result.Digest = mixValues(s.result.Digest, uint64(s.now), uint64(n.index<<32|byteCount))
 	for _, packet.To = range recipients {
-		if packet.To < firstOutsiderID {
+		if packet.To < firstNonMemberID {
 			s.sendPacket(n, n.routes[packet.To], packet, byteCount)
 		}
 	}

@@ -70,10 +70,11 @@ type node struct {
 	satOutAt time.Duration
 	// Until clockSuspectUntil, peers may act on fastestClock, the highest reading of the stepped clock.
 	clockSuspectUntil, fastestClock time.Duration
-	outsiderCount                   int
-	// clockReadings is indexed by the id of the node that has sent the statuses.
-	clockReadings         map[int]*clockReading
-	hasSteppedSinceCommit bool
+	nonMemberCount                  int
+	// highestWall is the latest time since genesis that its clock has shown before a step.
+	highestWall time.Duration
+	// isRetired means that Config.StopsRetired has stopped it.
+	isRetired bool
 
 	sentBytes, sentPacketCount int
 	// sendTime is the part of cpuTime that the current step has spent on sending.
@@ -140,6 +141,9 @@ func (s *simulation) startNode(n *node) {
 	config := replica.Config{Genesis: s.genesis, Signer: &n.keys, Verifier: &n.keys, Random: rand.NewChaCha8(randomSeed),
 		Sample:  func(pairs []string) chain.Report { return chain.NewExactReport(s.samplePrices(n, pairs)) },
 		History: &n.disk, Log: slices.Clone(n.disk.log), IsLogLost: n.disk.isLogLost, MinJumpRounds: s.config.MinJumpRounds}
+	if s.config.WrapSigner != nil {
+		config.Signer = s.config.WrapSigner(n.id, config.Signer)
+	}
 	var err error
 	if slices.Contains(s.config.Byzantine, n.id) && s.config.Adversary == nil {
 		n.machine, err = byzantine.New(byzantine.Config{Seed: s.config.Seed, GetTruePrices: s.getTruePrices,
@@ -168,7 +172,7 @@ func (s *simulation) stopNode(n *node, isSilent bool) {
 	}
 	s.tracef(n, "stops")
 	n.machine = nil
-	n.clockReadings = nil
+	n.disk.dropUnsyncedRecords()
 	n.inbox = nil
 	n.trigger = nil
 	clear(n.mesh)
@@ -238,6 +242,46 @@ func (s *simulation) runNode(n *node) {
 // performOutput follows the steps of replica.Output. Of the step interruptedStep it performs a
 // random part, and nothing after it.
 func (s *simulation) performOutput(n *node, output *replica.Output, interruptedStep Step) {
+	s.noteRestartVotes(n, output)
+	if output.SendsFirst {
+		s.checkRecords(n, output.Records)
+		s.sendOutput(n, output, interruptedStep == StepMessages)
+		if interruptedStep != StepMessages {
+			s.writeOutput(n, output, interruptedStep)
+		}
+	} else {
+		s.writeOutput(n, output, interruptedStep)
+		if interruptedStep == StepNone || interruptedStep == StepMessages {
+			s.sendOutput(n, output, interruptedStep == StepMessages)
+		}
+	}
+	if interruptedStep != StepNone {
+		return
+	}
+	for _, job := range output.SyncJobs {
+		s.sendMessage(n, []chain.MemberKey{job.Peer}, n.answerSyncJob(job))
+	}
+	for _, evidence := range output.Evidence {
+		s.checkEvidence(n, evidence)
+	}
+	if output.Mesh != nil {
+		clear(n.mesh)
+		for _, key := range output.Mesh {
+			n.mesh[GetKeyNode(key)] = true
+		}
+		s.maintainConnections(n)
+	}
+	// The microsecond turns a machine that always asks for the present into an exceeded event limit.
+	s.wakeNode(n, max(n.findTime(min(output.WakeAt, noWake/2)-n.monotonicOrigin), s.now+time.Microsecond))
+	if s.config.StopsRetired && len(output.Rounds) > 0 && s.canRetire(n) {
+		n.downCount++
+		n.isRetired = true
+		s.stopNode(n, false)
+	}
+}
+
+// writeOutput performs steps 1 to 3 of output, as far as interruptedStep allows.
+func (s *simulation) writeOutput(n *node, output *replica.Output, interruptedStep Step) {
 	countPerformed := func(step Step, count int) int {
 		switch {
 		case interruptedStep == StepNone || step < interruptedStep:
@@ -248,8 +292,7 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 			return 0
 		}
 	}
-	s.noteRestartVotes(n, output)
-	s.appendRecords(n, output.PrecedingRecords)
+	s.appendRecords(n, output.PrecedingRecords, true)
 	if committees := output.Committees[:countPerformed(StepCommittees, len(output.Committees))]; len(committees) > 0 {
 		n.busyUntil += s.config.Costs.Sync
 		s.checkCommittees(n, committees)
@@ -272,47 +315,40 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 		records = nil
 		if countPerformed(StepRecords, 1) == 1 {
 			records = output.Records
-			n.disk.log = nil
+			n.disk.log, n.disk.unsyncedCount = nil, 0
 			n.disk.isLogLost = false
 		}
 	}
-	s.appendRecords(n, records)
+	s.appendRecords(n, records, output.ResetLog || !output.SendsFirst)
+}
+
+// sendOutput performs step 4 of output. If isInterrupted, each message reaches a random part of its recipients.
+func (s *simulation) sendOutput(n *node, output *replica.Output, isInterrupted bool) {
 	for _, envelope := range output.Messages {
-		s.sendMessage(n, envelope.To[:countPerformed(StepMessages, len(envelope.To))], envelope.Message)
-	}
-	if interruptedStep != StepNone {
-		return
-	}
-	for _, job := range output.SyncJobs {
-		s.sendMessage(n, []chain.MemberKey{job.Peer}, n.answerSyncJob(job))
-	}
-	for _, evidence := range output.Evidence {
-		s.checkEvidence(n, evidence)
-	}
-	if output.Mesh != nil {
-		clear(n.mesh)
-		for _, key := range output.Mesh {
-			n.mesh[GetKeyNode(key)] = true
+		recipients := envelope.To
+		if isInterrupted {
+			recipients = recipients[:s.random.IntN(len(recipients)+1)]
 		}
-		s.maintainConnections(n)
-	}
-	// The microsecond turns a machine that always asks for the present into an exceeded event limit.
-	s.wakeNode(n, max(n.findTime(min(output.WakeAt, noWake/2)-n.monotonicOrigin), s.now+time.Microsecond))
-	if s.config.StopsRetired && len(output.Rounds) > 0 && s.canRetire(n) {
-		n.downCount++
-		s.stopNode(n, false)
+		s.sendMessage(n, recipients, envelope.Message)
 	}
 }
 
-func (s *simulation) appendRecords(n *node, records []*wire.Record) {
-	if len(records) > 0 {
-		n.busyUntil += s.config.Costs.Sync
-		n.disk.log = append(n.disk.log, records...)
-		for _, record := range records {
-			s.noteLogStart(n, record)
-		}
-		s.checkRecords(n, records)
+func (s *simulation) appendRecords(n *node, records []*wire.Record, isSynced bool) {
+	if len(records) == 0 {
+		return
 	}
+	n.disk.log = append(n.disk.log, records...)
+	n.disk.unsyncedCount += len(records)
+	if isSynced {
+		n.busyUntil += s.config.Costs.Sync
+	}
+	if isSynced || slices.ContainsFunc(records, (*wire.Record).IsOwnCommit) {
+		n.disk.unsyncedCount = 0
+	}
+	for _, record := range records {
+		s.noteLogStart(n, record)
+	}
+	s.checkRecords(n, records)
 }
 
 // canRetire reports whether n is retired, and no later document lists it again.

@@ -42,10 +42,16 @@ const (
 	// ClassRestart is a message of a restart other than ClassRestartFinalize, which is a finalize vote there.
 	ClassRestart
 	ClassRestartFinalize
+	ClassClock
+	// ClassClose is a close vote, ClassClosure its certificate, and ClassAbsence an absence notice.
+	ClassClose
+	ClassClosure
+	ClassAbsence
 )
 
 var classNames = []string{"none", "status", "commit", "reveal", "frozen", "proposal", "notarize", "nullify", "finalize",
-	"notarization", "nullification", "finalization", "fetch", "sync", "fence", "nomination", "malformed", "restart", "restart_finalize"}
+	"notarization", "nullification", "finalization", "fetch", "sync", "fence", "nomination", "malformed", "restart", "restart_finalize",
+	"clock", "close", "closure", "absence"}
 
 func (c Class) String() string { return classNames[c] }
 
@@ -54,6 +60,8 @@ func Classify(message *wire.Message) (Class, uint32) {
 	switch body := message.GetBody().(type) {
 	case *wire.Message_Status:
 		return ClassStatus, 0
+	case *wire.Message_ClockRequest, *wire.Message_ClockAnswer:
+		return ClassClock, 0
 	case *wire.Message_Entry:
 		if wire.IsSealHeight(message.Height) {
 			return ClassCommit, 0
@@ -63,12 +71,14 @@ func Classify(message *wire.Message) (Class, uint32) {
 		return ClassFrozen, 0
 	case *wire.Message_Proposal:
 		return ClassProposal, body.Proposal.GetView()
+	case *wire.Message_Absent:
+		return ClassAbsence, 0
 	case *wire.Message_Nomination:
 		return ClassNomination, body.Nomination.GetView()
 	case *wire.Message_Vote:
-		return classifyKind(ClassNotarize, body.Vote.GetKind()), body.Vote.GetView()
+		return classifyKind(ClassNotarize, ClassClose, body.Vote.GetKind()), body.Vote.GetView()
 	case *wire.Message_Certificate:
-		return classifyKind(ClassNotarization, body.Certificate.GetKind()), body.Certificate.GetView()
+		return classifyKind(ClassNotarization, ClassClosure, body.Certificate.GetKind()), body.Certificate.GetView()
 	case *wire.Message_SyncRequest, *wire.Message_SyncResponse:
 		return ClassSync, 0
 	case *wire.Message_FenceRequest, *wire.Message_FenceAnswer:
@@ -86,7 +96,10 @@ func Classify(message *wire.Message) (Class, uint32) {
 }
 
 // classifyKind relies on the classes from first on being in the order of the vote kinds.
-func classifyKind(first Class, kind uint32) Class {
+func classifyKind(first, closeClass Class, kind uint32) Class {
+	if kind == uint32(chain.Close) {
+		return closeClass
+	}
 	if kind < uint32(chain.Notarize) || kind > uint32(chain.Finalize) {
 		return ClassMalformed
 	}

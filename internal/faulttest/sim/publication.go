@@ -16,7 +16,9 @@ func (s *simulation) checkPublication(n *node, published replica.Published) repl
 	hash, state := header.Hash(), s.getHeaderState(header)
 	parent, err := n.disk.RoundAtHeight(n.disk.LatestHeight())
 	isSuccessor := header.Height == n.disk.LatestHeight()+2 && (err != nil || parent.Header.Hash() == header.PreviousHash)
-	if !isSuccessor && (published.Jump == nil || err != nil || !s.isAncestor(&parent.Header, header)) {
+	// Such a jump hides the stored rounds.
+	leavesIncarnation := published.Jump != nil && published.Jump.IsUnproven && err == nil && parent.Header.Incarnation < header.Incarnation
+	if !isSuccessor && !leavesIncarnation && (published.Jump == nil || err != nil || !s.isAncestor(&parent.Header, header)) {
 		s.failf(InvariantOrder, "node %s stores height %d, which does not extend its height %d", n.name, header.Height,
 			n.disk.LatestHeight())
 	}
@@ -177,6 +179,10 @@ func (s *simulation) checkEligibility(state *heightState, header *chain.Header, 
 		s.failf(InvariantEligibility, "transcript of round %d: %v", header.Round, err)
 	}
 	for _, commit := range transcript.Seal.Commits {
+		if state.seal.closing.isLate(&commit) {
+			s.failf(InvariantSecrecy, "round %d seals a commit of member %d that the closure before the first reveal lacks",
+				header.Round, commit.Member)
+		}
 		if err := commit.Verify(&fakeKeys{}, header.Scope(), state.committee, header.Height-1); err != nil {
 			s.failf(InvariantEligibility, "seal of round %d: %v", header.Round, err)
 		}
@@ -193,71 +199,6 @@ func (s *simulation) checkEligibility(state *heightState, header *chain.Header, 
 	}
 }
 
-// quote is one counted price of a pair.
-type quote struct {
-	price  chain.Price
-	weight uint64
-}
-
-func (s *simulation) checkResults(state *heightState, round *chain.Round, reveals []*chain.Reveal) {
-	quotes := make([]quote, 0, len(reveals))
-	for pair, result := range round.Results {
-		quotes = quotes[:0]
-		honestLow, honestHigh := chain.MaxPrice, chain.MinPrice
-		for _, reveal := range reveals {
-			id, price := state.getMemberNode(reveal.Member), reveal.Prices[pair]
-			if price == chain.NoPrice {
-				continue
-			}
-			quotes = append(quotes, quote{price, state.weights[id]})
-			if !s.nodes[id].isByzantine {
-				honestLow = min(honestLow, price)
-				honestHigh = max(honestHigh, price)
-			}
-		}
-
-		if result.Estimate != chain.NoPrice && (result.Estimate < honestLow || result.Estimate > honestHigh) ||
-			result.IsPriced() && (min(result.Low, result.Price) < honestLow || max(result.High, result.Price) > honestHigh) {
-			s.failf(InvariantValidity, "round %d, pair %d: %+v is outside the honest range %s to %s",
-				round.Header.Round, pair, result, honestLow, honestHigh)
-		}
-		median := chain.Result{Price: result.Price, Low: result.Low, High: result.High, CountedWeight: result.CountedWeight}
-		if expected := state.computeResult(quotes); result.Estimate != expected.Price || result.IsPriced() && median != expected {
-			s.failf(InvariantValidity, "round %d, pair %d: result is %+v, expected %+v", round.Header.Round, pair, result, expected)
-		}
-	}
-}
-
-// computeResult follows the definitions, without sorting.
-func (h *heightState) computeResult(quotes []quote) chain.Result {
-	sumWeights := func(low, high chain.Price) (weight uint64) {
-		for _, q := range quotes {
-			if low <= q.price && q.price <= high {
-				weight += q.weight
-			}
-		}
-		return weight
-	}
-	result := chain.Result{Price: chain.MaxPrice, Low: chain.MaxPrice, CountedWeight: sumWeights(chain.MinPrice, chain.MaxPrice)}
-	if !h.isQuorum(result.CountedWeight) {
-		return chain.Result{}
-	}
-
-	for _, q := range quotes {
-		weightBelow := sumWeights(chain.MinPrice, q.price)
-		if 2*weightBelow >= result.CountedWeight {
-			result.Price = min(result.Price, q.price)
-		}
-		if 3*weightBelow >= h.totalWeight {
-			result.Low = min(result.Low, q.price)
-		}
-		if 3*sumWeights(q.price, chain.MaxPrice) >= h.totalWeight {
-			result.High = max(result.High, q.price)
-		}
-	}
-	return result
-}
-
 // checkHandover checks the header's committee fields against the approvals and the epoch boundaries.
 func (s *simulation) checkHandover(state *heightState, header *chain.Header, reveals []*chain.Reveal) {
 	parent := state.tip.Header
@@ -269,7 +210,8 @@ func (s *simulation) checkHandover(state *heightState, header *chain.Header, rev
 			if state.isApproved(reveals, document.Hash()) && document.PreviousHash == next &&
 				(pending.IsZero() || document.Hash().String() < pending.String()) {
 				pending = document.Hash()
-				activationRound = header.Round + 3
+				shortDelay := max(2, s.config.EpochRounds/2, uint64(2*time.Second/s.config.Period))
+				activationRound = header.Round + 1 + min(uint64(s.genesis.WindowSize())+1, shortDelay)
 				for (activationRound-1)%s.config.EpochRounds != 0 {
 					activationRound++
 				}

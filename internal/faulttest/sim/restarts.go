@@ -33,6 +33,7 @@ func (s *simulation) getRestartState(key restartKey) *heightState {
 func (s *simulation) checkRestartMessage(n *node, message *wire.RestartMessage) {
 	incarnation := message.Incarnation
 	state := s.getRestartState(restartKey{chain.Hash(message.CommitteeHash), incarnation})
+	s.checkRoundFollowsClocks(n, state, incarnation)
 	start := n.disk.getLogStart()
 	// A handover in the same step ends the promises to the restart's committee.
 	isOpen := bytes.Equal(start.GetRestartCommitteeHash(), message.CommitteeHash) && start.GetIncarnation() < incarnation

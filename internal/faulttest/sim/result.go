@@ -13,7 +13,7 @@ import (
 // Invariant names a checked property.
 type Invariant string
 
-// The invariants. docs/simulation.md states how each is checked.
+// The invariants. docs/internals/simulation.md states how each is checked.
 const (
 	InvariantAgreement    Invariant = "agreement"
 	InvariantValidity     Invariant = "validity"
@@ -61,7 +61,7 @@ type Result struct {
 	Events  map[string]int
 	Firings map[byzantine.Behavior]int
 
-	EventCount, CrashCount, DiskFaultCount, EvidenceCount, TruncationCount, JumpCount int
+	EventCount, CrashCount, DiskFaultCount, EvidenceCount, TruncationCount, JumpCount, UnprovenJumpCount int
 	// CheckedRoundCount counts the checks of a round's deadline.
 	CheckedRoundCount int
 	// Peaks shows how close the honest nodes came to a limit.

@@ -47,7 +47,7 @@ type simulation struct {
 	beyondBudgetRound uint64
 	// wasDueRoundFenced means that an honest member has ticked a round while it was fenced.
 	wasDueRoundFenced bool
-	// crowdedOutRounds are the recent rounds whose no_price a slow honest member has excused.
+	// crowdedOutRounds are the recent rounds whose no_price a slow honest member has made exempt.
 	crowdedOutRounds []uint64
 	partitions       []*activePartition
 	readLimits       p2p.ReadLimits

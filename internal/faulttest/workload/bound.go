@@ -7,8 +7,8 @@ import (
 )
 
 // computePropagationBounds returns, for each of nodes, the price age if they are the only members,
-// and only link delays take time. Commits and reveals come from all of them; the two votes on the
-// seal and the one on the price block come from a quorum. The result is nil if they are no quorum.
+// and only link delays take time. Commits and reveals come from all of them; the close votes
+// and those on the price block come from a quorum. The result is nil if they are no quorum.
 func computePropagationBounds(nodes []int, weights []uint64, totalWeight uint64,
 	getDelay func(from, to int) time.Duration) []time.Duration {
 	var presentWeight uint64
@@ -20,7 +20,7 @@ func computePropagationBounds(nodes []int, weights []uint64, totalWeight uint64,
 		return nil
 	}
 	times, arrivals := make([]time.Duration, len(nodes)), make([]chain.Weighted[time.Duration], len(nodes))
-	for _, requiredWeight := range []uint64{presentWeight, quorumWeight, quorumWeight, presentWeight, quorumWeight} {
+	for _, requiredWeight := range []uint64{presentWeight, quorumWeight, presentWeight, quorumWeight} {
 		nextTimes := make([]time.Duration, len(nodes))
 		for receiverIndex, receiver := range nodes {
 			for index, sender := range nodes {

@@ -91,8 +91,8 @@ func (s *Scenario) measureRound(m *Measurement, result *sim.Result, published *s
 	if endsAt, hasMassPause := s.massPauseEnds[header.Round]; hasMassPause {
 		name, origin = MassPauseRecovery, endsAt
 	}
-	// A fault that starts this late does not excuse a node that lags.
-	latestExcuse := slices.Min(slices.Collect(maps.Values(published.StoredAt))) + recoveryTime
+	// A fault that starts this late does not exempt a node that lags.
+	latestExemptingFault := slices.Min(slices.Collect(maps.Values(published.StoredAt))) + recoveryTime
 	faultStarts := s.findFaultStarts(startedAt - activeTime)
 	var timelyWeight uint64
 	for id, weight := range config.Committees[0].Weights {
@@ -100,7 +100,7 @@ func (s *Scenario) measureRound(m *Measurement, result *sim.Result, published *s
 		if !isStored {
 			storedAt = config.GetSampleTime(config.Rounds+1) + result.Genesis.Deadline()
 		}
-		if faultStart, hasFault := faultStarts[id]; hasFault && faultStart <= min(storedAt, latestExcuse) {
+		if faultStart, hasFault := faultStarts[id]; hasFault && faultStart <= min(storedAt, latestExemptingFault) {
 			continue
 		}
 		timelyWeight += weight

@@ -26,11 +26,11 @@ func TestPriceAgeFollowsDelayAndBandwidth(t *testing.T) {
 	w := newWorkload(4, 4)
 	w.Base.GetDelay, w.Base.Costs, w.Base.Committees[0].PairCount = sim.NewUniformDelay(50*time.Millisecond), sim.Costs{}, 400
 	measurement := measureWorkload(t, w)
-	require.Equal(t, []float64{250, 250, 250, 250}, measurement.Samples[PropagationBound], "the healthy path is five one-way delays")
-	require.InDelta(t, 250, slices.Max(measurement.Samples[PriceAge]), 1)
+	require.Equal(t, []float64{200, 200, 200, 200}, measurement.Samples[PropagationBound], "the healthy path is four one-way delays")
+	require.InDelta(t, 200, slices.Max(measurement.Samples[PriceAge]), 1)
 	// Three reveals of 1.6 kB take 40 ms at 1 Mbit/s.
 	w.Base.BandwidthMbit = 1
-	require.Greater(t, slices.Max(measureWorkload(t, w).Samples[PriceAge]), 250+40.0)
+	require.Greater(t, slices.Max(measureWorkload(t, w).Samples[PriceAge]), 200+40.0)
 }
 
 func TestRotatingFaultsChangeAndStayWithinBudget(t *testing.T) {

@@ -39,6 +39,11 @@ func (d delay) getMax() time.Duration { return max(0, d.absolute-d.clockLead, d.
 // getMin returns the delay that both measures show, which neither a skewed clock nor one wrong timestamp causes.
 func (d delay) getMin() time.Duration { return min(d.absolute, d.lag) }
 
+// getConstantPart returns the part of getMax that the source's fastest update had too, as far as a fast local clock explains it.
+func (d delay) getConstantPart() time.Duration {
+	return min(d.getMax()-max(0, d.lag, d.cacheAge), maxClockSkew)
+}
+
 // getTimestampLead returns how far the timestamp of the source's fastest update was ahead of the local wall clock.
 func (d delay) getTimestampLead() time.Duration { return max(0, d.lag-d.absolute) }
 

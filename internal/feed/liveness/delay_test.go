@@ -42,6 +42,7 @@ func TestStepsOfEitherClockLeaveNoDelay(t *testing.T) {
 					violation = fmt.Errorf("delay is %s after %+v, expected 0", measured, stepped)
 				}
 				knownbug.ExpectFailure(t, "KE21", violation)
+				require.LessOrEqual(t, measured, vendor*time.Second)
 			}
 			if vendor <= 0 {
 				require.Zero(t, measureLastDelay(stepped, clockPhase{}).getMax(), "after a start with %+v", stepped)

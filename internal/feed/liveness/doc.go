@@ -1,5 +1,5 @@
 // Package liveness decides which quotes are current, and computes a pair's bounds from them. It reads no clock, does no I/O
-// and takes no lock. docs/sampling.md explains the rules, and journal/interval-fusion.md has their measurements.
+// and takes no lock. docs/internals/sampling.md explains the rules, and journal/interval-fusion.md has their measurements.
 //
 // A Source records each Observation in a Quote. At a sample, a Reader turns each Quote into an immutable Reading. The caller
 // converts the readings of one pair into terms, and Fusion.FuseTerms returns the estimate and its bounds.

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// State says how a source's quote counts, or why it does not. Its text form is the name in docs/sources.md.
+// State says how a source's quote counts, or why it does not. Its text form is the name in docs/guides/sources.md.
 type State uint8
 
 // The states of a quote. A source is StateLive, StateFailed, StateExpired, StateUnchanged, StateFrozen or StateClosed.

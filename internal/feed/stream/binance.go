@@ -23,21 +23,63 @@ var binanceProtocol = protocol{
 	decode: decodeBinance,
 }
 
-func decodeBinance(d *Decoder, text []byte) error {
-	var message struct {
-		Stream string `json:"stream"`
-		Data   struct {
-			Symbol   string  `json:"s"`
-			UpdateID uint64  `json:"u"`
-			Bid      decimal `json:"b"`
-			BidSize  decimal `json:"B"`
-			Ask      decimal `json:"a"`
-			AskSize  decimal `json:"A"`
-		} `json:"data"`
-		Code  *int      `json:"code"`
-		Error *struct{} `json:"error"`
+type binanceMessage struct {
+	Stream string        `json:"stream"`
+	Data   binanceTicker `json:"data"`
+	Code   *int          `json:"code"`
+	Error  *struct{}     `json:"error"`
+}
+
+type binanceTicker struct {
+	Symbol   string  `json:"s"`
+	UpdateID uint64  `json:"u"`
+	Bid      decimal `json:"b"`
+	BidSize  decimal `json:"B"`
+	Ask      decimal `json:"a"`
+	AskSize  decimal `json:"A"`
+}
+
+func scanBinance(text string) (message binanceMessage, isValid bool) {
+	s := &scanner{text: text}
+	var keys objectKeys
+	for s.nextKey(&keys) {
+		switch keys.current {
+		case "stream":
+			message.Stream = s.readString()
+		case "data":
+			message.Data.scan(s)
+		default:
+			s.skipScalar(&keys, "code", "error")
+		}
 	}
-	if err := unmarshalMessage(text, &message); err != nil {
+	return message, s.isComplete()
+}
+
+func (t *binanceTicker) scan(s *scanner) {
+	var keys objectKeys
+	for s.nextKey(&keys) {
+		switch keys.current {
+		case "s":
+			t.Symbol = s.readString()
+		case "u":
+			t.UpdateID = s.readUnsigned()
+		case "b":
+			t.Bid = s.readDecimal()
+		case "B":
+			t.BidSize = s.readDecimal()
+		case "a":
+			t.Ask = s.readDecimal()
+		case "A":
+			t.AskSize = s.readDecimal()
+		default:
+			s.skipScalar(&keys)
+		}
+	}
+}
+
+func decodeBinance(d *Decoder, text []byte) error {
+	message, err := decodeMessage(text, scanBinance)
+	if err != nil {
 		return err
 	}
 	switch data := &message.Data; {

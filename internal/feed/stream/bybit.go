@@ -19,6 +19,7 @@ var bybitProtocol = protocol{
 	symbolsPerConnection: 500,
 	symbolsPerRequest:    10,
 	dialInterval:         time.Second,
+	forbiddenDelay:       10 * time.Minute,
 	requestBurst:         50,
 	requestInterval:      50 * time.Millisecond,
 	newRequest: func(symbols []string) any {
@@ -27,23 +28,67 @@ var bybitProtocol = protocol{
 	decode: decodeBybit,
 }
 
-func decodeBybit(d *Decoder, text []byte) error {
-	var message struct {
-		Operation string `json:"op"`
-		IsSuccess bool   `json:"success"`
-		Text      string `json:"ret_msg"`
-		Topic     string `json:"topic"`
-		Type      string `json:"type"`
-		SentMs    int64  `json:"ts"`
-		EngineMs  int64  `json:"cts"`
-		Data      struct {
-			Symbol   string  `json:"s"`
-			Bids     []level `json:"b"`
-			Asks     []level `json:"a"`
-			UpdateID uint64  `json:"u"`
-		} `json:"data"`
+type bybitMessage struct {
+	Operation string      `json:"op"`
+	IsSuccess bool        `json:"success"`
+	Text      string      `json:"ret_msg"`
+	Topic     string      `json:"topic"`
+	Type      string      `json:"type"`
+	SentMs    integer     `json:"ts"`
+	EngineMs  integer     `json:"cts"`
+	Data      bybitTicker `json:"data"`
+}
+
+type bybitTicker struct {
+	Symbol   string  `json:"s"`
+	Bids     []level `json:"b"`
+	Asks     []level `json:"a"`
+	UpdateID uint64  `json:"u"`
+}
+
+func scanBybit(text string) (message bybitMessage, isValid bool) {
+	s := &scanner{text: text}
+	var keys objectKeys
+	for s.nextKey(&keys) {
+		switch keys.current {
+		case "topic":
+			message.Topic = s.readString()
+		case "type":
+			message.Type = s.readString()
+		case "ts":
+			message.SentMs = s.readInteger()
+		case "cts":
+			message.EngineMs = s.readInteger()
+		case "data":
+			message.Data.scan(s)
+		default:
+			s.skipScalar(&keys, "op", "success", "ret_msg")
+		}
 	}
-	if err := unmarshalMessage(text, &message); err != nil {
+	return message, s.isComplete()
+}
+
+func (t *bybitTicker) scan(s *scanner) {
+	var keys objectKeys
+	for s.nextKey(&keys) {
+		switch keys.current {
+		case "s":
+			t.Symbol = s.readString()
+		case "u":
+			t.UpdateID = s.readUnsigned()
+		case "b":
+			t.Bids = s.readLevels()
+		case "a":
+			t.Asks = s.readLevels()
+		default:
+			s.skipScalar(&keys)
+		}
+	}
+}
+
+func decodeBybit(d *Decoder, text []byte) error {
+	message, err := decodeMessage(text, scanBybit)
+	if err != nil {
 		return err
 	}
 	switch data := &message.Data; {
@@ -57,7 +102,7 @@ func decodeBybit(d *Decoder, text []byte) error {
 		if message.Type != "snapshot" {
 			return errMalformed
 		}
-		sentAt, engineTime := toTime(message.SentMs), toTime(cmp.Or(message.EngineMs, message.SentMs))
+		sentAt, engineTime := toTime(int64(message.SentMs)), toTime(int64(cmp.Or(message.EngineMs, message.SentMs)))
 		// A server that lags sends old updates with a current ts, which must not pass as a restart of the service.
 		if state := d.symbols[data.Symbol]; state != nil && engineTime.Before(state.quote.Timestamp) {
 			sentAt = engineTime

@@ -3,7 +3,6 @@ package stream
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -70,6 +69,9 @@ type Client struct {
 	shards  []*shard
 	// activeConnections holds at most one connection of each shard, except during a handover, and none that is suspended.
 	activeConnections map[*connection]bool
+	// No shard dials before refusedUntil, for the reason in refusalMessage.
+	refusedUntil   time.Time
+	refusalMessage string
 }
 
 // New validates config. Nothing is dialed before Run.
@@ -82,9 +84,10 @@ func New(config Config, handler Handler) (*Client, error) {
 	config.MaxMessageBytes = cmp.Or(config.MaxMessageBytes, selected.maxMessageBytes, defaultMaxMessageBytes)
 	config.MaxMessageRate = cmp.Or(config.MaxMessageRate, defaultMaxMessageRate)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	scheme := selected.GetScheme()
 	switch address, err := url.Parse(config.URL); {
-	case err != nil || address.Scheme != "ws" && address.Scheme != "wss" || address.Hostname() == "":
-		return nil, errors.New("url is not a ws:// or wss:// URL")
+	case err != nil || address.Scheme != scheme && address.Scheme != scheme+"s" || address.Hostname() == "":
+		return nil, fmt.Errorf("url is not a %s:// or %[1]ss:// URL", scheme)
 	case config.MaxMessageBytes < 0 || config.MaxMessageRate < 0:
 		return nil, fmt.Errorf("message limits are %d bytes and %d per second, expected positive numbers",
 			config.MaxMessageBytes, config.MaxMessageRate)

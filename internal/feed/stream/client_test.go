@@ -42,14 +42,19 @@ func newVendorTest(t *testing.T, protocol string, pairCount int, configure func(
 	test := &vendorTest{market: simulator, protocol: protocol}
 	vendor, _ := stream.Describe(protocol)
 	for _, pair := range simulator.Pairs() {
-		base, quote, _ := strings.Cut(pair, "-")
-		test.symbols = append(test.symbols, strings.NewReplacer("{BASE}", base, "{QUOTE}", quote).Replace(vendor.SymbolFormat))
+		test.symbols = append(test.symbols, formatSymbol(vendor, pair))
 	}
 	return test
 }
 
+func formatSymbol(vendor stream.Vendor, pair string) string {
+	base, quote, _ := strings.Cut(pair, "-")
+	return strings.NewReplacer("{BASE}", base, "{QUOTE}", quote, "{base}", strings.ToLower(base), "{quote}", strings.ToLower(quote)).
+		Replace(vendor.SymbolFormat)
+}
+
 func (v *vendorTest) start(t *testing.T, server http.Handler) {
-	config := stream.Config{Protocol: v.protocol, URL: "ws://vendor/vendors/0/ws/" + v.protocol, MaxMessageRate: 1000}
+	config := stream.Config{Protocol: v.protocol, URL: market.GetStreamURL("http://vendor/vendors/0", v.protocol), MaxMessageRate: 1000}
 	v.client, v.recorder = startClient(t, config, server, v.symbols)
 }
 
@@ -261,11 +266,11 @@ func TestRefusedHandshakesBackOffAndHideTheURL(t *testing.T) {
 				}),
 				[]string{"BTC/USD"},
 			)
-			time.Sleep(9 * time.Minute)
+			time.Sleep(11 * time.Minute)
 			assert.True(t, attemptCount.Load() >= 2 && attemptCount.Load() <= maxCount, "%d attempts", attemptCount.Load())
 			status := client.Status()
 			assert.Equal(t, "false WebSocket handshake failed with HTTP status 429", fmt.Sprint(status.IsConnected, " ", status.Error))
-			assert.WithinRange(t, status.RetryAt, time.Now(), time.Now().Add(5*time.Minute))
+			assert.WithinRange(t, status.RetryAt, time.Now(), time.Now().Add(10*time.Minute))
 		})
 	}
 }

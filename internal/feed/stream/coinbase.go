@@ -44,9 +44,46 @@ type coinbaseMessage struct {
 	} `json:"products"`
 }
 
+func scanCoinbase(text string) (message coinbaseMessage, isValid bool) {
+	s := &scanner{text: text}
+	var keys objectKeys
+	for s.nextKey(&keys) {
+		switch keys.current {
+		case "type":
+			message.Type = s.readString()
+		case "product_id":
+			message.Symbol = s.readString()
+		case "time":
+			message.Timestamp = s.readTime()
+		case "bids":
+			message.Bids = s.readLevels()
+		case "asks":
+			message.Asks = s.readLevels()
+		case "changes":
+			message.Changes = scanCoinbaseChanges(s)
+		default:
+			s.skipScalar(&keys, "reason", "products")
+		}
+	}
+	return message, s.isComplete()
+}
+
+func scanCoinbaseChanges(s *scanner) (changes [][3]string) {
+	for s.nextElement(len(changes)) {
+		var change [3]string
+		for index, separator := range []byte("[,,") {
+			s.expect(separator)
+			change[index] = s.readString()
+		}
+		s.expect(']')
+		changes = append(changes, change)
+	}
+	return changes
+}
+
 func decodeCoinbase(d *Decoder, text []byte) error {
-	var message coinbaseMessage
-	if err := unmarshalMessage(text, &message); err != nil {
+	message, err := decodeMessage(text, scanCoinbase)
+	if err != nil {
 		return err
 	}
 

@@ -1,16 +1,13 @@
 package stream
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/coder/websocket"
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
@@ -33,8 +30,6 @@ const (
 	maxQuoteSilence = 90 * time.Second
 	// burstSeconds of Config.MaxMessageRate may arrive at once, as snapshots do.
 	burstSeconds = 4
-	// maxRetainedBytes bounds the read buffer between messages.
-	maxRetainedBytes = 1 << 20
 )
 
 var errPongTimeout = &failure{reason: ReasonDisconnected, message: fmt.Sprintf("no answer to a ping within %s", pongTimeout)}
@@ -48,7 +43,7 @@ type connection struct {
 	wasRejected map[string]bool
 	workLimiter *rate.Limiter
 
-	socket *websocket.Conn
+	socket *socket
 	// ctx ends with the connection, and has the cause.
 	ctx      context.Context
 	fail     context.CancelCauseFunc
@@ -57,6 +52,7 @@ type connection struct {
 	confirmedAt time.Time
 
 	renewal, pong, rejection wakeup.Signal
+	replies                  chan []byte
 	hasSentRequests          atomic.Bool
 
 	// mutex guards the remaining fields, and orders the handler calls. A newer connection's mutex is locked first.
@@ -79,6 +75,7 @@ func newConnection(owner *shard, symbols []string) *connection {
 		shard: owner, client: owner.client, symbols: symbols, wasRejected: map[string]bool{},
 		workLimiter: rate.NewLimiter(rate.Limit(maxRate), burstSeconds*maxRate),
 		renewal:     wakeup.New(), pong: wakeup.New(), rejection: wakeup.New(), renewalAge: maxAge, resyncAge: minResyncAge,
+		replies: make(chan []byte, 1),
 	}
 	c.decoder = newDecoder(c.client.protocol, symbols, c)
 	for _, state := range c.decoder.symbols {
@@ -87,8 +84,8 @@ func newConnection(owner *shard, symbols []string) *connection {
 	return c
 }
 
-func (c *connection) open(ctx context.Context, socket *websocket.Conn) {
-	socket.SetReadLimit(-1)
+func (c *connection) open(ctx context.Context, socket *socket) {
+	socket.admitFrame = func() bool { return c.admitWork(1, time.Now()) }
 	c.socket = socket
 	c.openedAt = time.Now()
 	c.confirmedAt = c.openedAt
@@ -108,9 +105,10 @@ func (c *connection) serve() {
 	var running sync.WaitGroup
 	running.Go(func() { c.fail(c.sendSubscriptions()) })
 	running.Go(func() { c.fail(c.sendPings()) })
+	running.Go(func() { c.fail(c.sendReplies()) })
 	running.Go(func() {
 		<-c.ctx.Done()
-		_ = c.socket.CloseNow()
+		_ = c.socket.Close()
 	})
 
 	c.fail(c.readMessages())
@@ -119,32 +117,20 @@ func (c *connection) serve() {
 }
 
 func (c *connection) readMessages() error {
-	var buffer bytes.Buffer
-	var limited io.LimitedReader
+	var compressed inflater
 	for c.ctx.Err() == nil {
-		// Closing the socket ends a read. A cancelable context would cost several allocations for each.
-		_, reader, err := c.socket.Reader(context.Background())
+		message, isBinary, err := c.socket.readMessage(c.client.config.MaxMessageBytes)
 		if err != nil {
 			return err
 		}
-
-		buffer.Reset()
-		limited = io.LimitedReader{R: reader, N: c.client.config.MaxMessageBytes + 1}
-		if _, err := buffer.ReadFrom(&limited); err != nil {
-			return err
-		}
-		if limited.N == 0 {
-			return &failure{
-				reason:  ReasonTooLarge,
-				message: fmt.Sprintf("received a message above %d bytes", c.client.config.MaxMessageBytes),
+		if c.client.protocol.isCompressed && isBinary {
+			c.admitWork(len(message)/bytesPerWorkUnit, time.Now())
+			if message, err = compressed.inflateMessage(message, c.client.config.MaxMessageBytes); err != nil {
+				return err
 			}
 		}
-
-		if err := c.handleMessage(buffer.Bytes()); err != nil {
+		if err := c.handleMessage(message); err != nil {
 			return err
-		}
-		if buffer.Cap() > maxRetainedBytes {
-			buffer = bytes.Buffer{}
 		}
 	}
 	return nil
@@ -162,9 +148,34 @@ func (c *connection) handleMessage(message []byte) error {
 	if errors.Is(err, errRequestRefused) && c.client.protocol.hasSnapshots {
 		c.hasRefusal = true
 		c.countDrop(ReasonRejected)
+		// The refusal may have failed the listed symbols of its request too.
+		if c.decoder.separateRequests() {
+			c.rejection.Notify()
+		}
 		return nil
 	}
 	return err
+}
+
+func (c *connection) queueReply(message []byte) {
+	select {
+	case c.replies <- message:
+	default:
+	}
+}
+
+// sendReplies has its own goroutine, because a blocked write must not stop the reads.
+func (c *connection) sendReplies() error {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return nil
+		case reply := <-c.replies:
+			if err := c.socket.writeText(reply); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // admitWork ends a connection that exceeds the rate. Skipping messages instead would leave old quotes standing.
@@ -231,14 +242,14 @@ func (c *connection) exchangePing() error {
 	go c.suspendUnlessAnswered(answered, time.Now())
 
 	if c.client.protocol.ping == "" {
-		return c.socket.Ping(c.ctx)
+		return c.socket.sendPing(c.ctx)
 	}
 	// An unsolicited pong must not answer this ping.
 	select {
 	case <-c.pong:
 	default:
 	}
-	if err := c.socket.Write(c.ctx, websocket.MessageText, []byte(c.client.protocol.ping)); err != nil {
+	if err := c.socket.writeText([]byte(c.client.protocol.ping)); err != nil {
 		return err
 	}
 	select {

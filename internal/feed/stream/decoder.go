@@ -23,6 +23,8 @@ var errRequestRefused = &failure{reason: ReasonRejected, message: "the vendor re
 // connectionEvents receives what a message means for its connection.
 type connectionEvents interface {
 	handlePong()
+	// queueReply sends message later. It drops one that follows an unsent reply.
+	queueReply(message []byte)
 	// handleRejection follows a refused request, whose other symbols may need a new one.
 	handleRejection()
 	// requestRenewal asks for a new connection once this one has the given age.
@@ -35,6 +37,7 @@ type connectionEvents interface {
 type noConnection struct{}
 
 func (noConnection) handlePong()                  {}
+func (noConnection) queueReply([]byte)            {}
 func (noConnection) handleRejection()             {}
 func (noConnection) requestRenewal(time.Duration) {}
 func (noConnection) requestResync()               {}
@@ -51,6 +54,10 @@ type symbolState struct {
 	isAnswered bool
 	// isLikelyListed lets the symbol share a request only with others that the vendor is unlikely to refuse.
 	isLikelyListed bool
+	// needsOwnRequest is set once a request with the symbol has been refused without naming the unlisted one.
+	needsOwnRequest bool
+	// acknowledgedAt is the receipt of the answer that accepted a numbered request for the symbol, or zero.
+	acknowledgedAt time.Time
 	// isHalted is true while the vendor reports that the market matches no orders.
 	isHalted bool
 	// isStatusPending withholds the quote until the vendor has reported which markets are halted.
@@ -81,6 +88,9 @@ type Decoder struct {
 	// handler is nil while the connection is not active. The states still follow the messages.
 	handler QuoteHandler
 	events  connectionEvents
+	// openRequests has the symbols of the unanswered numbered requests, by ID.
+	openRequests  map[int][]string
+	lastRequestID int
 	// levelCount is the capacity of all books.
 	levelCount int
 	// hasStatuses is set by the first message of the protocol's status channel.
@@ -107,6 +117,7 @@ func NewDecoder(protocolName string, symbols []string, handler QuoteHandler) (*D
 
 func newDecoder(selected *protocol, symbols []string, events connectionEvents) *Decoder {
 	d := &Decoder{protocol: selected, symbols: make(map[string]*symbolState, len(symbols)), events: events}
+	d.openRequests = map[int][]string{}
 	states := make([]symbolState, len(symbols))
 	for index, symbol := range symbols {
 		states[index].quote.Symbol = symbol
@@ -121,7 +132,7 @@ func (d *Decoder) Decode(message []byte, receivedAt time.Time) error {
 	d.receivedAt = receivedAt
 	d.work = 1 + len(message)/bytesPerWorkUnit
 	err := d.protocol.decode(d, message)
-	if err != errMalformed || !isValidJSON(message) { //nolint:errorlint // The adapters do not wrap it.
+	if err != errMalformed || d.protocol.symbolPath == "" || !isValidJSON(message) { //nolint:errorlint // The adapters do not wrap it.
 		return err
 	}
 

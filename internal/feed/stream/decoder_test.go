@@ -16,7 +16,7 @@ import (
 var (
 	receiptTime = time.UnixMilli(1_800_000_000_500)
 	vendorTime  = time.UnixMilli(1_800_000_000_123)
-	allSymbols  = []string{"BTCUSDT", "BTC-USDT", "BTC/USDT"}
+	allSymbols  = []string{"BTCUSDT", "BTC-USDT", "BTC/USDT", "BTC_USDT", "btcusdt"}
 )
 
 // quoteFormats take a bid and an ask. They have every field that the vendors document, unlike the simulator's messages.
@@ -25,6 +25,12 @@ var quoteFormats = map[string]string{
 	"bybit": `{"topic":"orderbook.1.BTCUSDT","type":"snapshot","ts":1800000000126,` +
 		`"data":{"s":"BTCUSDT","b":[["%s","2"]],"a":[["%s","3"]],"u":7,"seq":99},"cts":1800000000123}`,
 	"coinbase": `{"type":"snapshot","product_id":"BTC-USDT","bids":[["%s","2"]],"asks":[["%s","3"]],"time":"2027-01-15T08:00:00.123Z"}`,
+	"gate": `{"time":1800000000,"time_ms":1800000000423,"channel":"spot.book_ticker","event":"update",` +
+		`"result":{"t":1800000000123,"u":7,"s":"BTC_USDT","b":"%s","B":"2","a":"%s","A":"3"}}`,
+	"htx": `{"ch":"market.btcusdt.bbo","ts":1800000000423,` +
+		`"tick":{"seqId":"7","bid":%s,"bidSize":2,"ask":%s,"askSize":3,"quoteTime":"1800000000123","symbol":"btcusdt"}}`,
+	"kucoin": `{"topic":"/spotMarket/level1:BTC-USDT","type":"message","subject":"level1",` +
+		`"data":{"bids":["%s","2"],"asks":["%s","3"],"timestamp":1800000000123}}`,
 	"kraken": `{"channel":"ticker","type":"update","data":[{"symbol":"BTC/USDT","bid":%s,"bid_qty":2.0,"ask":%s,"ask_qty":3.0,"last":90,` +
 		`"volume":1.5,"vwap":91,"low":80,"high":110,"change":-1.2,"change_pct":-0.1,"timestamp":"2027-01-15T08:00:00.123000Z"}]}`,
 	"okx": `{"arg":{"channel":"bbo-tbt","instId":"BTC-USDT"},"data":[{"bids":[["%s","2","0","4"]],"asks":[["%s","3","0",` +
@@ -49,7 +55,7 @@ func TestEachProtocolDecodesItsQuote(t *testing.T) {
 		vendor, _ := stream.Describe(protocol)
 		state, err := decodeMessages(t, protocol, fmt.Sprintf(format, "100.5", "100.75"))
 		require.NoError(t, err, protocol)
-		quote := state.quotes[strings.NewReplacer("{BASE}", "BTC", "{QUOTE}", "USDT").Replace(vendor.SymbolFormat)]
+		quote := state.quotes[formatSymbol(vendor, "BTC-USDT")]
 		assert.Equal(t, []float64{100.5, 2, 100.75, 3}, []float64{quote.Bid, quote.BidSize, quote.Ask, quote.AskSize}, protocol)
 		assert.Equal(t, vendor.HasTimestamps, quote.Timestamp.Equal(vendorTime), protocol)
 		assert.Equal(t, receiptTime, quote.ReceivedAt)
@@ -84,7 +90,7 @@ func TestUnknownMessagesAndSymbolsAreIgnored(t *testing.T) {
 			t,
 			protocol,
 			`{"announcement":{"text":"new"}}`,
-			strings.ReplaceAll(fmt.Sprintf(format, "1", "2"), "BTC", "ETH"),
+			strings.NewReplacer("BTC", "ETH", "btc", "eth").Replace(fmt.Sprintf(format, "1", "2")),
 		)
 		require.NoError(t, err, protocol)
 		assert.Empty(t, state.quotes, protocol)

@@ -7,12 +7,13 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/coder/websocket"
+	"github.com/tidwall/gjson"
 
 	"github.com/pico-markets/oracle/internal/support/httpclient"
 )
 
 const (
+	userAgent     = "pico-oracle"
 	dialTimeout   = 5 * time.Second
 	maxRetryAfter = 5 * time.Minute
 )
@@ -29,24 +30,47 @@ func (s *shard) dial(ctx context.Context, symbols []string) (*connection, error)
 	if err := s.client.dialLimiter.Wait(ctx); err != nil {
 		return nil, err
 	}
+	if refusal := s.client.getRefusal(); refusal != nil {
+		return nil, refusal
+	}
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
+	socketURL := s.client.config.URL
+	if s.client.protocol.HasTokenURL {
+		var err error
+		if socketURL, err = s.client.fetchTokenURL(dialContext); err != nil {
+			return nil, err
+		}
+	}
 	c := newConnection(s, symbols)
-	socket, response, err := websocket.Dial(dialContext, s.client.config.URL, &websocket.DialOptions{ //nolint:bodyclose // Dial closes it.
-		HTTPClient:     s.client.httpClient,
-		HTTPHeader:     http.Header{"User-Agent": {"pico-oracle"}},
-		OnPingReceived: func(context.Context, []byte) bool { return c.admitWork(1, time.Now()) },
-		OnPongReceived: func(context.Context, []byte) { c.admitWork(1, time.Now()) },
-	})
+	socket, response, err := openSocket(dialContext, s.client.httpClient, socketURL) //nolint:bodyclose // The socket owns it.
 	if err != nil {
-		return nil, classifyDialError(response, err)
+		return nil, s.client.recordDialError(response, err)
+	}
+	if expected := s.client.protocol.greetingType; expected != "" {
+		stopClosing := context.AfterFunc(dialContext, func() { _ = socket.Close() })
+		greeting, _, err := socket.readMessage(s.client.config.MaxMessageBytes)
+		if !stopClosing() || err != nil || gjson.GetBytes(greeting, "type").Str != expected {
+			_ = socket.Close()
+			return nil, &failure{reason: ReasonDisconnected, message: fmt.Sprintf("connection did not start with a %s message", expected)}
+		}
 	}
 	c.open(ctx, socket)
 	return c, nil
 }
 
-// classifyDialError keeps only messages that cannot quote the URL or the response.
-func classifyDialError(response *http.Response, err error) *failure {
+// getRefusal returns the last refused handshake of any shard with the rest of its delay, or nil if that has passed.
+func (c *Client) getRefusal() *failure {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if delay := time.Until(c.refusedUntil); delay > 0 {
+		return &failure{reason: ReasonDisconnected, message: c.refusalMessage, retryAfter: delay}
+	}
+	return nil
+}
+
+// recordDialError keeps only messages that cannot quote the URL or the response. The vendor's delay applies to all shards.
+func (c *Client) recordDialError(response *http.Response, err error) *failure {
 	result := &failure{reason: ReasonDisconnected, message: "connection closed without a WebSocket handshake"}
 	switch networkMessage, isNetworkError := httpclient.DescribeNetworkError(err); {
 	case isNetworkError:
@@ -54,8 +78,26 @@ func classifyDialError(response *http.Response, err error) *failure {
 	case errors.Is(err, context.DeadlineExceeded):
 		result.message = fmt.Sprintf("no WebSocket handshake within %s", dialTimeout)
 	case response != nil:
-		result.message = fmt.Sprintf("WebSocket handshake failed with HTTP status %d", response.StatusCode)
-		result.retryAfter = httpclient.ParseRetryAfter(response.Header, maxRetryAfter)
+		result.message = "WebSocket handshake failed with " + DescribeStatus(response.StatusCode)
+		result.retryAfter = c.protocol.findRetryDelay(response)
+	}
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if retryAt := time.Now().Add(result.retryAfter); retryAt.After(c.refusedUntil) {
+		c.refusedUntil, c.refusalMessage = retryAt, result.message
 	}
 	return result
+}
+
+// findRetryDelay returns the time for which the vendor accepts no connection after response.
+func (p *protocol) findRetryDelay(response *http.Response) time.Duration {
+	if delay, isLimited := ParseRateLimit(response); isLimited {
+		return delay
+	}
+	delay := httpclient.ParseRetryAfter(response.Header, maxRetryAfter)
+	if response.StatusCode == http.StatusForbidden {
+		return max(delay, p.forbiddenDelay)
+	}
+	return delay
 }

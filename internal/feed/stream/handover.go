@@ -129,11 +129,19 @@ func (c *connection) countMissingQuotes(previous *connection) (missingCount, sha
 			continue
 		}
 		sharedCount++
-		if state.outOfOrderCount > 0 || c.client.protocol.hasSnapshots && (!state.hasQuote || state.isStatusPending) {
+		isUnsubscribed := !state.isAnswered && !c.isSubscribedBefore(state, previous)
+		if state.outOfOrderCount > 0 || isUnsubscribed || c.client.protocol.hasSnapshots && (!state.hasQuote || state.isStatusPending) {
 			missingCount++
 		}
 	}
 	return missingCount, sharedCount
+}
+
+// isSubscribedBefore is false if the vendor answers numbered requests, and had not accepted that for state when previous was last
+// confirmed. An update may then have reached neither connection. It requires both mutexes.
+func (c *connection) isSubscribedBefore(state *symbolState, previous *connection) bool {
+	return c.client.protocol.newNumberedRequest == nil ||
+		!state.acknowledgedAt.IsZero() && previous.getConfirmedAt().After(state.acknowledgedAt)
 }
 
 // activate makes c report on its symbols instead of previous, which may be nil. It requires c.mutex.
@@ -194,7 +202,7 @@ func (c *connection) handOverQuotes(next *connection) map[string]Quote {
 		case !state.isQuoted():
 			continue
 		case successor != nil && successor.isAnswered && !successor.isStatusPending:
-		case successor != nil && isContinuous && successor.outOfOrderCount == 0:
+		case successor != nil && isContinuous && successor.outOfOrderCount == 0 && next.isSubscribedBefore(successor, c):
 			successor.quote = state.quote
 			successor.hasQuote = true
 		default:

@@ -28,9 +28,13 @@ func newProxy(t *testing.T, vendor http.Handler, filterRequest, filterResponse m
 	options := &websocket.DialOptions{HTTPClient: &http.Client{Transport: markettest.NewTransport(t, vendor)}}
 	var connectionCount atomic.Int32
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			vendor.ServeHTTP(writer, request)
+			return
+		}
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
-		upstream, _, err := websocket.Dial(ctx, "ws://vendor"+request.URL.Path, options) //nolint:bodyclose // Dial closes it.
+		upstream, _, err := websocket.Dial(ctx, "ws://vendor"+request.URL.RequestURI(), options) //nolint:bodyclose // Dial closes it.
 		if err != nil {
 			return
 		}
@@ -53,14 +57,14 @@ func newProxy(t *testing.T, vendor http.Handler, filterRequest, filterResponse m
 
 func relayMessages(ctx context.Context, source, target *websocket.Conn, connectionNumber int32, filter messageFilter) {
 	for {
-		_, message, err := source.Read(ctx)
+		messageType, message, err := source.Read(ctx)
 		if err != nil {
 			return
 		}
 		if filter != nil {
 			message = filter(ctx, connectionNumber, message)
 		}
-		if message != nil && target.Write(ctx, websocket.MessageText, message) != nil {
+		if message != nil && target.Write(ctx, messageType, message) != nil {
 			return
 		}
 	}
@@ -84,7 +88,7 @@ func TestEachDroppedRequestIsRepeated(t *testing.T) {
 			})
 			var requestCount atomic.Int32
 			test.start(t, newProxy(t, test.market.NewHandler(), func(_ context.Context, _ int32, message []byte) []byte {
-				if bytes.Contains(bytes.ToLower(message), []byte("subscribe")) && requestCount.Add(1) == droppedNumber+1 {
+				if bytes.Contains(bytes.ToLower(message), []byte("sub")) && requestCount.Add(1) == droppedNumber+1 {
 					return nil
 				}
 				return message

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -60,30 +61,75 @@ func decodeKrakenStatuses(d *Decoder, text []byte) error {
 	return nil
 }
 
+type krakenMessage struct {
+	Method  string         `json:"method"`
+	Error   string         `json:"error"`
+	Symbol  string         `json:"symbol"`
+	Channel string         `json:"channel"`
+	Data    []krakenTicker `json:"data"`
+}
+
+type krakenTicker struct {
+	System    string    `json:"system"`
+	Symbol    string    `json:"symbol"`
+	Bid       decimal   `json:"bid"`
+	BidSize   decimal   `json:"bid_qty"`
+	Ask       decimal   `json:"ask"`
+	AskSize   decimal   `json:"ask_qty"`
+	Timestamp time.Time `json:"timestamp"`
+}
+
+func scanKraken(text string) (message krakenMessage, isValid bool) {
+	s := &scanner{text: text}
+	var keys objectKeys
+	for s.nextKey(&keys) {
+		switch keys.current {
+		case "channel":
+			message.Channel = s.readString()
+		case "data":
+			for s.nextElement(len(message.Data)) {
+				message.Data = append(message.Data, krakenTicker{})
+				message.Data[len(message.Data)-1].scan(s)
+			}
+		default:
+			s.skipScalar(&keys, "method", "error", "symbol")
+		}
+	}
+	return message, s.isComplete()
+}
+
+func (t *krakenTicker) scan(s *scanner) {
+	var keys objectKeys
+	for s.nextKey(&keys) {
+		switch keys.current {
+		case "symbol":
+			t.Symbol = s.readString()
+		case "bid":
+			t.Bid = s.readDecimal()
+		case "bid_qty":
+			t.BidSize = s.readDecimal()
+		case "ask":
+			t.Ask = s.readDecimal()
+		case "ask_qty":
+			t.AskSize = s.readDecimal()
+		case "timestamp":
+			t.Timestamp = s.readTime()
+		default:
+			s.skipScalar(&keys, "system")
+		}
+	}
+}
+
 func decodeKraken(d *Decoder, text []byte) error {
-	if gjson.GetBytes(text, "channel").Str == "instrument" {
+	if !bytes.HasPrefix(text, []byte(`{"channel":"ticker"`)) && gjson.GetBytes(text, "channel").Str == "instrument" {
 		return decodeKrakenStatuses(d, text)
 	}
 	if len(text) > maxKrakenTickerBytes {
 		return errTooManyElements
 	}
 
-	var message struct {
-		Method  string `json:"method"`
-		Error   string `json:"error"`
-		Symbol  string `json:"symbol"`
-		Channel string `json:"channel"`
-		Data    []struct {
-			System    string    `json:"system"`
-			Symbol    string    `json:"symbol"`
-			Bid       decimal   `json:"bid"`
-			BidSize   decimal   `json:"bid_qty"`
-			Ask       decimal   `json:"ask"`
-			AskSize   decimal   `json:"ask_qty"`
-			Timestamp time.Time `json:"timestamp"`
-		} `json:"data"`
-	}
-	if err := unmarshalMessage(text, &message); err != nil {
+	message, err := decodeMessage(text, scanKraken)
+	if err != nil {
 		return err
 	}
 	switch {

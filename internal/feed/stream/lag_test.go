@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/feed/stream"
+	"github.com/pico-markets/oracle/internal/market"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
@@ -30,14 +31,15 @@ type laggingVendor struct {
 func (v *laggingVendor) formatSymbols(bases ...string) (symbols []string) {
 	vendor, _ := stream.Describe(v.protocol)
 	for _, base := range bases {
-		symbols = append(symbols, strings.NewReplacer("{BASE}", base, "{QUOTE}", "USD").Replace(vendor.SymbolFormat))
+		symbols = append(symbols, formatSymbol(vendor, base+"-USD"))
 	}
 	return symbols
 }
 
 func (v *laggingVendor) start(t *testing.T) (*stream.Client, *recorder) {
 	v.startedAt = time.Now().Add(-time.Hour)
-	return startClient(t, stream.Config{Protocol: v.protocol, URL: "ws://vendor"}, v, v.formatSymbols("A", "B", "C"))
+	config := stream.Config{Protocol: v.protocol, URL: market.GetStreamURL("http://vendor", v.protocol)}
+	return startClient(t, config, v, v.formatSymbols("A", "B", "C"))
 }
 
 // getBid is also the sequence number of A-USD.
@@ -55,12 +57,22 @@ func (v *laggingVendor) formatQuote(symbol string, bid int64, changedAt time.Tim
 			`"data":{"s":"SYMBOL","b":[["BID","1"]],"a":[["ASK","1"]],"u":BID}}`,
 		"coinbase": `{"type":"snapshot","product_id":"SYMBOL","bids":[["BID","1"]],"asks":[["ASK","1"]],"time":"TIME"}`,
 		"kraken":   `{"channel":"ticker","data":[{"symbol":"SYMBOL","bid":BID,"bid_qty":1,"ask":ASK,"ask_qty":1,"timestamp":"TIME"}]}`,
+		"gate": `{"channel":"spot.book_ticker","event":"update","time_ms":SENT_MS,` +
+			`"result":{"t":ENGINE_MS,"u":BID,"s":"SYMBOL","b":"BID","B":"1","a":"ASK","A":"1"}}`,
+		"htx": `{"ch":"market.SYMBOL.bbo","ts":SENT_MS,` +
+			`"tick":{"symbol":"SYMBOL","quoteTime":ENGINE_MS,"seqId":BID,"bid":BID,"bidSize":1,"ask":ASK,"askSize":1}}`,
+		"kucoin": `{"type":"message","topic":"/spotMarket/level1:SYMBOL",` +
+			`"data":{"bids":["BID","1"],"asks":["ASK","1"],"timestamp":ENGINE_MS}}`,
 		"okx": `{"arg":{"channel":"bbo-tbt","instId":"SYMBOL"},` +
 			`"data":[{"bids":[["BID","1"]],"asks":[["ASK","1"]],"ts":"ENGINE_MS","seqId":BID}]}`,
 	}[v.protocol])
 }
 
 func (v *laggingVendor) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodPost {
+		fmt.Fprint(writer, `{"data":{"token":"a","instanceServers":[{"endpoint":"ws://vendor"}]}}`)
+		return
+	}
 	socket, err := websocket.Accept(writer, request, nil)
 	if err != nil {
 		return
@@ -72,6 +84,10 @@ func (v *laggingVendor) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		"ping": "pong", `{"op":"ping"}`: `{"op":"pong"}`, `{"method":"ping"}`: `{"method":"pong"}`,
 		`{"channels":[{"name":"status"}],"type":"subscribe"}`:      `{"type":"status"}`,
 		`{"method":"subscribe","params":{"channel":"instrument"}}`: `{"channel":"instrument"}`,
+	}
+	if v.protocol == "kucoin" {
+		answers[`{"id":"0","type":"ping"}`] = `{"type":"pong"}`
+		sendMessage(`{"type":"welcome"}`)
 	}
 	var isClosed atomic.Bool
 	go func() {

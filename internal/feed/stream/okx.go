@@ -23,27 +23,93 @@ var okxProtocol = protocol{
 	decode: decodeOKX,
 }
 
+type okxMessage struct {
+	Event    string      `json:"event"`
+	Code     string      `json:"code"`
+	Text     string      `json:"msg"`
+	Argument okxArgument `json:"arg"`
+	Data     []okxTicker `json:"data"`
+}
+
+type okxArgument struct {
+	Channel string `json:"channel"`
+	Symbol  string `json:"instId"`
+}
+
+type okxTicker struct {
+	Bids        [][]decimal `json:"bids"`
+	Asks        [][]decimal `json:"asks"`
+	TimestampMs int64       `json:"ts,string"`
+	Sequence    uint64      `json:"seqId"`
+}
+
+func scanOKX(text string) (message okxMessage, isValid bool) {
+	s := &scanner{text: text}
+	var keys objectKeys
+	for s.nextKey(&keys) {
+		switch keys.current {
+		case "arg":
+			message.Argument.scan(s)
+		case "data":
+			for s.nextElement(len(message.Data)) {
+				message.Data = append(message.Data, okxTicker{})
+				message.Data[len(message.Data)-1].scan(s)
+			}
+		default:
+			s.skipScalar(&keys, "event", "code", "msg")
+		}
+	}
+	return message, s.isComplete()
+}
+
+func (t *okxArgument) scan(s *scanner) {
+	var keys objectKeys
+	for s.nextKey(&keys) {
+		switch keys.current {
+		case "channel":
+			t.Channel = s.readString()
+		case "instId":
+			t.Symbol = s.readString()
+		default:
+			s.skipScalar(&keys)
+		}
+	}
+}
+
+func (t *okxTicker) scan(s *scanner) {
+	var keys objectKeys
+	for s.nextKey(&keys) {
+		switch keys.current {
+		case "bids":
+			t.Bids = scanOKXLevels(s)
+		case "asks":
+			t.Asks = scanOKXLevels(s)
+		case "ts":
+			s.expect('"')
+			t.TimestampMs = int64(s.readUnsigned())
+			s.expect('"')
+		case "seqId":
+			t.Sequence = s.readUnsigned()
+		default:
+			s.skipScalar(&keys)
+		}
+	}
+}
+
+func scanOKXLevels(s *scanner) (levels [][]decimal) {
+	for s.nextElement(len(levels)) {
+		levels = append(levels, s.readDecimals())
+	}
+	return levels
+}
+
 func decodeOKX(d *Decoder, text []byte) error {
 	if string(text) == "pong" {
 		d.events.handlePong()
 		return nil
 	}
-	var message struct {
-		Event    string `json:"event"`
-		Code     string `json:"code"`
-		Text     string `json:"msg"`
-		Argument struct {
-			Channel string `json:"channel"`
-			Symbol  string `json:"instId"`
-		} `json:"arg"`
-		Data []struct {
-			Bids        [][]decimal `json:"bids"`
-			Asks        [][]decimal `json:"asks"`
-			TimestampMs int64       `json:"ts,string"`
-			Sequence    uint64      `json:"seqId"`
-		} `json:"data"`
-	}
-	if err := unmarshalMessage(text, &message); err != nil {
+	message, err := decodeMessage(text, scanOKX)
+	if err != nil {
 		return err
 	}
 	switch {

@@ -17,9 +17,19 @@ import (
 // Vendor holds the defaults of a protocol.
 type Vendor struct {
 	URL string
-	// SymbolFormat spells a market with {BASE} and {QUOTE}.
+	// SymbolFormat spells a market with {BASE} and {QUOTE}, or {base} and {quote} for lower case.
 	SymbolFormat  string
 	HasTimestamps bool
+	// HasTokenURL means that URL is an HTTP endpoint, which assigns the WebSocket URL of each connection.
+	HasTokenURL bool
+}
+
+// GetScheme returns the unencrypted scheme of the vendor's URL.
+func (v Vendor) GetScheme() string {
+	if v.HasTokenURL {
+		return "http"
+	}
+	return "ws"
 }
 
 // protocol is one exchange's API. Its limits leave a margin below the documented ones.
@@ -27,9 +37,13 @@ type protocol struct {
 	Vendor
 	// hasSnapshots is true if a subscription is answered with the current quote.
 	hasSnapshots bool
+	// isCompressed is true if binary messages hold gzip data.
+	isCompressed bool
+	// greetingType is the type of a first message that must precede all requests, or empty.
+	greetingType string
 	// ping is the vendor's text message, or empty for a WebSocket ping frame.
 	ping string
-	// symbolPath selects the symbols of an update, in GJSON syntax.
+	// symbolPath selects the symbols of an update, in GJSON syntax. It is empty if no field holds only the symbol.
 	symbolPath string
 	// maxSymbolSilence exceeds the interval at which the vendor repeats an unchanged symbol, or is 0 if it does not.
 	maxSymbolSilence time.Duration
@@ -40,17 +54,22 @@ type protocol struct {
 	maxMessageBytes                         int64
 	symbolsPerConnection, symbolsPerRequest int
 	dialInterval                            time.Duration
+	// forbiddenDelay is the documented duration of a ban that is reported with status 403.
+	forbiddenDelay time.Duration
 	// A connection sends requestBurst subscription requests at once, and then one per requestInterval.
 	requestBurst    int
 	requestInterval time.Duration
 
 	// newRequest returns the JSON value that subscribes to symbols.
 	newRequest func(symbols []string) any
-	decode     func(d *Decoder, message []byte) error
+	// newNumberedRequest replaces newRequest if the vendor accepts or refuses each request by its ID.
+	newNumberedRequest func(id int, symbols []string) any
+	decode             func(d *Decoder, message []byte) error
 }
 
 var protocols = map[string]*protocol{
 	"binance": &binanceProtocol, "bybit": &bybitProtocol, "coinbase": &coinbaseProtocol, "kraken": &krakenProtocol, "okx": &okxProtocol,
+	"gate": &gateProtocol, "htx": &htxProtocol, "kucoin": &kucoinProtocol,
 }
 
 // Protocols returns the names of the supported protocols, sorted.

@@ -28,7 +28,7 @@ func newRoundMarket() *market.Market {
 	return newProbedMarket(config)
 }
 
-// newPolledMarket returns the market of scenarios/production-4000-pairs.toml.
+// newPolledMarket returns the default market with 4,000 pairs.
 func newPolledMarket() *market.Market {
 	config := market.DefaultConfig()
 	config.Pairs = 4000

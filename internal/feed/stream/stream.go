@@ -1,5 +1,5 @@
 // Package stream reads the best bid and ask from the public WebSocket APIs of exchanges.
-// It judges the form and the order of messages; whether a quote is current is the caller's decision.
+// It validates the form and the order of messages; whether a quote is current is the caller's decision.
 // No quote value enters a log or an error.
 package stream
 

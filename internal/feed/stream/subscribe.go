@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/coder/websocket"
 	"github.com/go-json-experiment/json"
 	"golang.org/x/time/rate"
 
@@ -62,14 +61,29 @@ func (c *connection) listRequests(wasRejected bool) (requests []any) {
 	for _, isLikelyListed := range []bool{true, false} {
 		unanswered := slices.DeleteFunc(slices.Clone(c.symbols), func(symbol string) bool {
 			state := c.decoder.symbols[symbol]
-			return state.isAnswered || c.wasRejected[symbol] != wasRejected || state.isLikelyListed != isLikelyListed
+			isSubscribed := state.isAnswered || !state.acknowledgedAt.IsZero()
+			return isSubscribed || c.wasRejected[symbol] != wasRejected || state.isLikelyListed != isLikelyListed
 		})
-		for symbols := range slices.Chunk(unanswered, selected.symbolsPerRequest) {
-			requests = append(requests, selected.newRequest(symbols))
+		for _, symbols := range c.groupSymbols(unanswered) {
+			requests = append(requests, c.decoder.newRequest(symbols))
 			c.requestedSymbols = append(c.requestedSymbols, symbols)
 		}
 	}
 	return requests
+}
+
+// groupSymbols returns the symbols of each request, with those that need their own last. It requires c.mutex.
+func (c *connection) groupSymbols(symbols []string) [][]string {
+	var shared []string
+	var separate [][]string
+	for _, symbol := range symbols {
+		if c.decoder.symbols[symbol].needsOwnRequest {
+			separate = append(separate, []string{symbol})
+		} else {
+			shared = append(shared, symbol)
+		}
+	}
+	return append(slices.Collect(slices.Chunk(shared, c.client.protocol.symbolsPerRequest)), separate...)
 }
 
 // markAcceptedSymbols marks the symbols that precede a rejected one in a request, because a refusal names the first unlisted symbol.
@@ -85,6 +99,7 @@ func (c *connection) markAcceptedSymbols() {
 		}
 	}
 	c.requestedSymbols = nil
+	clear(c.decoder.openRequests)
 }
 
 func (c *connection) sendRequests(limiter *rate.Limiter, requests []any) error {
@@ -93,7 +108,7 @@ func (c *connection) sendRequests(limiter *rate.Limiter, requests []any) error {
 		if err := errors.Join(err, limiter.Wait(c.ctx)); err != nil {
 			return err
 		}
-		if err := c.socket.Write(c.ctx, websocket.MessageText, text); err != nil {
+		if err := c.socket.writeText(text); err != nil {
 			return err
 		}
 	}

@@ -71,7 +71,7 @@ func (s *Server) loadApprovals() (err error) {
 
 // replaceApprovals hands documents to the node only once they are durable.
 func (s *Server) replaceApprovals(documents []*chain.Committee) error {
-	err := jsonfile.Write(getApprovalsPath(s.options.HomeDirectory), approvalsFile{approvalsFormatVersion, documents}, 0o600)
+	err := s.options.WriteFile(getApprovalsPath(s.options.HomeDirectory), approvalsFile{approvalsFormatVersion, documents}, 0o600)
 	if err != nil {
 		return err
 	}

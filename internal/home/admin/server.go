@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"net/http"
 	"sync"
@@ -16,7 +17,9 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/proposals"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 const (
@@ -46,6 +49,10 @@ type Options struct {
 	SetApprovals func(documents []*chain.Committee)
 	// GetReplicaStatus returns a status that follows every earlier SetApprovals, and whose rounds are in Store.
 	GetReplicaStatus func(ctx context.Context) (replica.Status, error)
+	// Proposals, if not nil, serves the routes of proposals.
+	Proposals *proposals.Service
+	// WriteFile, if not nil, replaces jsonfile.Write for the approvals.
+	WriteFile func(path string, value any, mode fs.FileMode) error
 	// FindDuplicate returns Status.DuplicateAddress.
 	FindDuplicate func() string
 	// AcceptDataLoss calls replica.Machine.AcceptDataLoss.
@@ -71,6 +78,9 @@ type rejection struct{ error }
 // Open restores the approvals and binds the socket. The caller must hold the data directory's
 // lock, because Open replaces an existing socket, and must then call Serve.
 func Open(options Options) (*Server, error) {
+	if options.WriteFile == nil {
+		options.WriteFile = jsonfile.Write
+	}
 	s := &Server{options: options}
 	if err := s.loadApprovals(); err != nil {
 		return nil, err
@@ -91,6 +101,11 @@ func (s *Server) Serve(ctx context.Context) error {
 	mux.HandleFunc("POST /v1/data-loss/{hash}", s.serveDataLoss)
 	mux.Handle("POST /v1/approvals", s.newHandler(s.handleApprove))
 	mux.Handle("DELETE /v1/approvals/{hash}", s.newHandler(s.handleRevoke))
+	if s.options.Proposals != nil {
+		mux.HandleFunc("GET /v1/proposals", s.serveProposals)
+		mux.HandleFunc("POST /v1/proposals/resolve", s.serveProposalDetails)
+		mux.Handle("POST /v1/proposals", s.newHandler(s.handleSubmit))
+	}
 	server := &http.Server{Handler: http.MaxBytesHandler(mux, maxDocumentBytes), ReadTimeout: requestTimeout,
 		BaseContext: func(net.Listener) context.Context { return ctx }}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
@@ -116,7 +131,7 @@ func (s *Server) newHandler(action func(*http.Request) error) http.HandlerFunc {
 // writeResponse answers with err, or with result if err is nil.
 func writeResponse(writer http.ResponseWriter, result any, err error) {
 	switch {
-	case errors.As(err, new(rejection)):
+	case errors.As(err, new(rejection)), errors.As(err, new(proposals.RejectionError)):
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
@@ -126,16 +141,24 @@ func writeResponse(writer http.ResponseWriter, result any, err error) {
 	}
 }
 
-func (s *Server) runAction(action func(*http.Request) error, request *http.Request) (*Status, error) {
+func (s *Server) runAction(action func(*http.Request) error, request *http.Request) (status *Status, err error) {
+	err = s.runExclusively(func() (err error) {
+		if err = action(request); err == nil {
+			status, err = s.readStatus(request.Context())
+		}
+		return err
+	})
+	return status, err
+}
+
+// runExclusively calls action while no other request runs, unless the store may be closed.
+func (s *Server) runExclusively(action func() error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
-		return nil, errors.New("the node is stopping")
+		return errors.New("the node is stopping")
 	}
-	if err := action(request); err != nil {
-		return nil, err
-	}
-	return s.readStatus(request.Context())
+	return action()
 }
 
 func (s *Server) handleApprove(request *http.Request) error {
@@ -158,6 +181,9 @@ func (s *Server) handleRevoke(request *http.Request) error {
 	var hash chain.Hash
 	if err := hash.UnmarshalText([]byte(request.PathValue("hash"))); err != nil {
 		return rejection{err}
+	}
+	if isRevoked, err := s.revokeProposal(hash); isRevoked || err != nil {
+		return err
 	}
 	return s.revokeApproval(request.Context(), hash)
 }

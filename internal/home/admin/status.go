@@ -49,6 +49,10 @@ type Status struct {
 	Approvals       []Approval `json:"approvals"`
 	// CommittedApprovals are in this node's signed report for the round in progress, where they count even if revoked.
 	CommittedApprovals []chain.Hash `json:"committed_approvals,omitempty"`
+	// CommittedProposals names, by ID and by file hash, this node's proposals whose changes are in those documents.
+	CommittedProposals []chain.Hash `json:"committed_proposals,omitempty"`
+	// ScheduledProposals names those that are pending or applied.
+	ScheduledProposals []chain.Hash `json:"scheduled_proposals,omitempty"`
 	// IsCommitUnknown means that the log may lack such a report, so any earlier approval can count in the round in progress.
 	IsCommitUnknown bool `json:"commit_unknown,omitempty"`
 	// DuplicateAddress is advertised by a second process with this node's key, which the peers have recently seen.
@@ -77,7 +81,12 @@ type Readiness struct {
 
 // CanCountApproval reports whether the round in progress can count this node's approval of hash, even if that is revoked.
 func (s *Status) CanCountApproval(hash chain.Hash) bool {
-	return s.IsCommitUnknown || slices.Contains(s.CommittedApprovals, hash)
+	return s.IsCommitUnknown || slices.Contains(s.CommittedApprovals, hash) || slices.Contains(s.CommittedProposals, hash)
+}
+
+// IsScheduled reports whether the document or the proposal that hash names is pending or in effect.
+func (s *Status) IsScheduled(hash chain.Hash) bool {
+	return hash == s.PendingHash || hash == s.CommitteeHash || slices.Contains(s.ScheduledProposals, hash)
 }
 
 // CheckDocument returns why document can never activate, or nil.
@@ -127,6 +136,11 @@ func (s *Server) readStatus(ctx context.Context) (*Status, error) {
 		PendingHash: header.PendingCommitteeHash, ActivationRound: header.ActivationRound,
 		Approvals: []Approval{}, CommittedApprovals: replicaStatus.Approvals.Committed,
 		IsCommitUnknown: replicaStatus.Approvals.IsCommitUnknown, DuplicateAddress: s.options.FindDuplicate()}
+	if service := s.options.Proposals; service != nil {
+		if status.CommittedProposals, status.ScheduledProposals, err = service.TraceApprovals(status.CommittedApprovals); err != nil {
+			return nil, err
+		}
+	}
 	transcript, transcriptErr := store.Transcript(header.Round)
 	for _, document := range s.documents {
 		approval := Approval{Hash: document.Hash(), ExpiryRound: document.ExpiryRound}

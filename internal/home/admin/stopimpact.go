@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+
+	"github.com/pico-markets/oracle/api/schema"
 )
 
 // StopImpact predicts the rounds that follow a stop of this member, from the reveals of the newest one. Another member is
@@ -18,6 +20,8 @@ type StopImpact struct {
 	LostPairs []string `json:"lost_pairs"`
 	// UncertainPairs would keep their bounds, and lose their firm price.
 	UncertainPairs []string `json:"uncertain_pairs"`
+	// Signer is nil without a separate signer. The stop of a standby beside a healthy active node has no impact.
+	Signer *schema.SignerStatus `json:"signer,omitempty"`
 }
 
 // PredictStopImpact assumes that the members called otherNames stop too. It fails if the node has no current round to go by.

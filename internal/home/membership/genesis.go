@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
@@ -25,7 +27,7 @@ epoch_rounds = 120                   # optional: committees change only between 
 max_clock_skew = "15s"               # optional: a price is stale after two periods plus this
 pairs = ["BTC-USD", "ETH-USD"]
 
-[weights]                            # by the name in each member record
+[weights]                            # by the name in each member record; quote a name with a dot
 alice = 10
 bob = 10
 carol = 10
@@ -56,6 +58,9 @@ func ReadNetwork(path string) (*Network, error) {
 	network := &Network{FormatVersion: networkFormatVersion, Period: tomlfile.Duration{Duration: 30 * time.Second}, EpochRounds: 120,
 		MaxClockSkew: tomlfile.Duration{Duration: chain.DefaultMaxClockSkewMs * time.Millisecond}}
 	if err := tomlfile.Read(path, network); err != nil {
+		if invalid, ok := errors.AsType[*toml.DecodeError](err); ok && len(invalid.Key()) > 2 {
+			err = fmt.Errorf("%w; write a name with a dot in quotes, as %.80q", err, strings.Join(invalid.Key()[1:], "."))
+		}
 		return nil, err
 	}
 	if network.FormatVersion != networkFormatVersion {
@@ -67,11 +72,13 @@ func ReadNetwork(path string) (*Network, error) {
 // AssembleGenesis returns the valid genesis of network and verified records.
 func AssembleGenesis(network *Network, records []*Record) (*chain.Genesis, error) {
 	genesisTime, hasOffset := network.GenesisTime.(time.Time)
-	switch {
+	switch text, isQuoted := network.GenesisTime.(string); {
 	case network.GenesisTime == nil:
 		return nil, errors.New("genesis_time is missing")
+	case isQuoted:
+		return nil, fmt.Errorf("genesis_time is %.40q, expected a date and time without quotes, such as 2030-01-31T12:00:00Z", text)
 	case !hasOffset:
-		return nil, fmt.Errorf("genesis_time is %v, expected an unquoted date and time with offset, such as 2030-01-31T12:00:00Z",
+		return nil, fmt.Errorf("genesis_time is %v, expected a date and time with offset, such as 2030-01-31T12:00:00Z",
 			network.GenesisTime)
 	case network.Period.Duration%time.Millisecond != 0:
 		return nil, fmt.Errorf("period is %s, expected whole milliseconds", network.Period)

@@ -76,6 +76,8 @@ func TestGenesisRejectsInvalidNetworks(t *testing.T) {
 		{"alice = 10", "alice = 10\nALICE = 9", "two weights"},
 		{"alice = 10", "alice = 10\nerin = 9", `"erin", which is not the name of a member`},
 		{"12:00:00Z", "12:00:00", "with offset"},
+		{"2030-01-31T12:00:00Z", `"2030-01-31T12:00:00Z"`, `is "2030-01-31T12:00:00Z", expected a date and time without quotes`},
+		{"alice = 10", "stake.example = 10", `write a name with a dot in quotes, as "stake.example"`},
 		{"genesis_time", "# genesis_time", "genesis_time is missing"},
 		{`"30s"`, `"30.0005s"`, "whole milliseconds"},
 		{`"ETH-USD"`, `"btc/usd"`, "BTC-USD is a duplicate"},

@@ -69,10 +69,19 @@ func (r *Record) verify() error {
 	if err := member.VerifyKey(); err != nil {
 		return err
 	}
-	if !(chain.StandardVerifier{}).Verify(r.PublicKey, r.buildMessage(), r.Signature) {
-		return fmt.Errorf("member %q has an invalid signature: the record was changed after it was signed", r.Name)
+	if err := VerifyRecordSignature(member, r.Signature); err != nil {
+		return err
 	}
 	return r.Address.Verify()
+}
+
+// VerifyRecordSignature returns an error unless signature is that of a record with the name and both keys of member.
+func VerifyRecordSignature(member chain.Member, signature chain.Signature) error {
+	record := Record{Name: member.Name, PublicKey: member.PublicKey, BLSPublicKey: member.BLSPublicKey}
+	if !(chain.StandardVerifier{}).Verify(member.PublicKey, record.buildMessage(), signature) {
+		return fmt.Errorf("member %q has an invalid signature: the record was changed after it was signed", member.Name)
+	}
+	return nil
 }
 
 // buildMessage returns the signed bytes. Their first byte differs from that of every message of package chain, which starts with a length.

@@ -1,4 +1,4 @@
-// Package recording reads recorded markets. docs/market.md describes the formats.
+// Package recording reads recorded markets. docs/reference/market.md describes the formats.
 package recording
 
 import (

@@ -58,9 +58,9 @@ func buildResponse(history History, request *wire.Message, latestHeight uint64, 
 		return builder.response
 	}
 	prover, isProver := history.(Prover)
-	if targets, canJump := getJumpRange(request, latestHeight); isProver && canJump {
+	if targets, canJump := getJumpRange(request, latestHeight); isProver && canJump && !hasFallbackRound(history, request) {
 		jump := newResponseBuilder(history, targetSize)
-		if jump.addJump(prover, request.GetHeight()-2, parseHash(body.GetNextCommitteeHash()), targets) {
+		if jump.addJump(prover, request, targets) {
 			return jump.response
 		}
 	}
@@ -81,6 +81,15 @@ func buildResponse(history History, request *wire.Message, latestHeight uint64, 
 		}
 	}
 	return builder.response
+}
+
+// hasFallbackRound reports whether request is a fallback for a round that history has received in the meantime.
+func hasFallbackRound(history History, request *wire.Message) bool {
+	if !request.GetSyncRequest().GetIsFallback() {
+		return false
+	}
+	_, err := history.RoundAtHeight(request.GetHeight())
+	return err == nil
 }
 
 type responseBuilder struct {

@@ -29,7 +29,7 @@ func TestOneMissAsksMoreThanAThirdAtOnce(t *testing.T) {
 	for _, p := range m.Peers {
 		p.Height = 3
 	}
-	client := NewClient(func() uint64 { return 0 })
+	client := NewClient(chain.MemberKey{}, func() uint64 { return 0 })
 	for _, expectedCount := range []int{1, 5} {
 		client.Advance(m, 2, 0, func() bool { return false })
 		requests := m.TakeMessages()
@@ -44,7 +44,7 @@ func releaseJobs(m *peers.Members, server *Server) []Job {
 	return server.TakeJobs()
 }
 
-func TestMemberIsServedBeforeOutsidersWithNewKeys(t *testing.T) {
+func TestMemberIsServedBeforeNonMembersWithNewKeys(t *testing.T) {
 	m, server := newMembers(chaintest.NewBuilder(4, 1, 1000).Tip.Committee), Server{StoredHeight: 2}
 	request := &wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{}}}
 	for key := range byte(3) {
@@ -77,19 +77,19 @@ func TestProbeWaitsOnlyForOneProbeOfEachOtherMember(t *testing.T) {
 	}
 	m.Clock.Now += 10 * time.Minute
 
-	probe, rivals := newRequest(storedHeight, &wire.SyncRequest{IsProbe: true}), m.Peers[20:]
-	for _, p := range append(slices.Clone(rivals), prober) {
+	probe, competitors := newRequest(storedHeight, &wire.SyncRequest{IsProbe: true}), m.Peers[20:]
+	for _, p := range append(slices.Clone(competitors), prober) {
 		server.Enqueue(m, p, probe)
 	}
 	var served []chain.MemberKey
-	for len(served) <= len(rivals) {
+	for len(served) <= len(competitors) {
 		m.Clock.Now += time.Millisecond
 		for _, job := range releaseJobs(m, &server) {
 			served = append(served, job.Peer)
 			server.Enqueue(m, m.Get(job.Peer), probe)
 		}
 	}
-	require.Equal(t, len(rivals), slices.Index(served, prober.Key))
+	require.Equal(t, len(competitors), slices.Index(served, prober.Key))
 }
 
 // Without the backoff a slow link never delivers a large response in time. With it on any claim, faulty members could delay a real round.
@@ -102,7 +102,7 @@ func TestTimeoutGrowsOnlyWhileAThirdIsMoreThanARoundAhead(t *testing.T) {
 		for _, p := range m.Peers[1 : 1+aheadCount] {
 			p.Height = 101
 		}
-		client := NewClient(func() uint64 { return 0 })
+		client := NewClient(chain.MemberKey{}, func() uint64 { return 0 })
 		countRequests := func() int {
 			client.Advance(m, 2, 0, func() bool { return false })
 			return len(m.TakeMessages())
@@ -120,7 +120,7 @@ func TestTimeoutGrowsOnlyWhileAThirdIsMoreThanARoundAhead(t *testing.T) {
 }
 
 func TestFetchingEndsWithTheTimeoutOfTheOnlyClaimant(t *testing.T) {
-	m, client := newMembers(chaintest.NewBuilder(4, 1, 1000).Tip.Committee), NewClient(func() uint64 { return 0 })
+	m, client := newMembers(chaintest.NewBuilder(4, 1, 1000).Tip.Committee), NewClient(chain.MemberKey{}, func() uint64 { return 0 })
 	m.Connect(chain.MemberKey{1}).Height = 3
 	for _, isExpected := range []bool{true, false} {
 		client.Advance(m, 2, 0, func() bool { return true })

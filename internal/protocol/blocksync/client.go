@@ -29,8 +29,10 @@ const (
 // while it is fast, and after one miss a single round from members of more than W/3 at once.
 type Client struct {
 	// JumpRange holds the rounds that the replica accepts as a jump from its tip.
-	JumpRange verification.JumpRange
+	// FallbackRange replaces it if members of quorum weight lack the next round.
+	JumpRange, FallbackRange verification.JumpRange
 
+	key        chain.MemberKey
 	drawRandom func() uint64
 	sources    map[*peers.Peer]*source
 	// attemptCount attempts were made for height, and the next is due at dueAt.
@@ -68,23 +70,25 @@ type source struct {
 	kind        requestKind
 	// allowedAt is the earliest time of the next request.
 	allowedAt time.Duration
+	// lacksRound means that the peer has answered a request for height without a round.
+	lacksRound bool
 }
 
-// NewClient returns a client without requests. drawRandom returns unpredictable values.
-func NewClient(drawRandom func() uint64) *Client {
-	return &Client{drawRandom: drawRandom, sources: map[*peers.Peer]*source{}}
+// NewClient returns a client without requests for the node with key. drawRandom returns unpredictable values.
+func NewClient(key chain.MemberKey, drawRandom func() uint64) *Client {
+	return &Client{key: key, drawRandom: drawRandom, sources: map[*peers.Peer]*source{}}
 }
 
 // IsFetching reports whether the first request for a round is open, and has not timed out.
 func (c *Client) IsFetching() bool { return c.attemptCount == 1 && !c.isOverdue }
 
 // Advance requests the round of height once a peer has claimed it for delay. Anyone can connect
-// from outside the mesh and serve large forgeries, so outsiders are asked only if acceptsOutsiders.
-func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, acceptsOutsiders func() bool) {
+// from outside the mesh and serve large forgeries, so non-members are asked only if acceptsNonMembers.
+func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, acceptsNonMembers func() bool) {
 	isCandidate := func(p *peers.Peer) bool {
-		return p.Height > height && p.IsConnected && (p.IsInMesh || acceptsOutsiders())
+		return p.Height > height && p.IsConnected && (p.IsInMesh || acceptsNonMembers())
 	}
-	isClaimed := slices.ContainsFunc(m.List, isCandidate)
+	isClaimed := m.Claims.MaxHeight > height && slices.ContainsFunc(m.List, isCandidate)
 	if c.height != height || !isClaimed {
 		c.height = height
 		c.attemptCount = 0
@@ -175,6 +179,11 @@ func (c *Client) getBulkTimeout(m *peers.Members) time.Duration {
 	return min(m.Timing.Unit<<(1+min(c.missCount, maxTimeoutShift)), requestLifetime)
 }
 
+// ForgetMisses must follow a truncation of the chain. An honest peer has no valid answer for a tip on a dropped branch.
+func (c *Client) ForgetMisses() {
+	maps.DeleteFunc(c.sources, func(_ *peers.Peer, s *source) bool { return !s.isOpen && s.allowedAt <= s.requestedAt+requestLifetime })
+}
+
 // ProbeFork requests the newest round of a member whose status cannot be on the chain of tip.
 func (c *Client) ProbeFork(m *peers.Members, p *peers.Peer, status *wire.Message, tip *chain.Header) {
 	height := (max(status.GetHeight(), 1) - 1) &^ 1
@@ -195,12 +204,19 @@ func (c *Client) sendRequest(m *peers.Members, p *peers.Peer, height uint64, kin
 	if c.sources[p] == nil {
 		maps.DeleteFunc(c.sources, func(p *peers.Peer, _ *source) bool { return m.Get(p.Key) != p })
 	}
-	now := m.Clock.Now
-	c.sources[p] = &source{height: height, requestedAt: now, isOpen: true, kind: kind, allowedAt: now + requestLifetime}
+	now, isFallback := m.Clock.Now, c.hasReportedLack(p, height)
+	c.sources[p] = &source{
+		height: height, requestedAt: now, isOpen: true, kind: kind, allowedAt: now + requestLifetime, lacksRound: isFallback,
+	}
 
-	isProbe := kind == requestProbe
+	// The response to a probe has no room for the handovers of a jump.
+	isProbe := kind == requestProbe && !isFallback
 	request := &wire.SyncRequest{IsProbe: isProbe, WithTranscripts: !isProbe && p.Height <= height+transcriptHeights}
-	if targets := c.JumpRange; height == c.height && targets.MaxHeight != 0 && p.Height > targets.MinHeight {
+	targets := c.JumpRange
+	if isFallback {
+		request.IsFallback, targets = true, c.FallbackRange
+	}
+	if height == c.height && targets.MaxHeight != 0 && p.Height > targets.MinHeight {
 		committeeHash := m.Committee.Hash()
 		request.MinJumpHeight, request.MaxJumpHeight, request.NextCommitteeHash = targets.MinHeight, targets.MaxHeight, committeeHash[:]
 	}
@@ -216,7 +232,14 @@ func (c *Client) Receive(m *peers.Members, p *peers.Peer, response *wire.SyncRes
 	}
 	s.isOpen = false
 
+	if s.lacksRound {
+		known.JumpRange, known.AcceptsUnprovenJump = c.FallbackRange, true
+	}
 	result, err := known.VerifyResponse(response, s.height)
+	if result.Jump != nil && !c.isJumpAllowed(m, result, s.height) {
+		return verification.Result{}
+	}
+	s.lacksRound = len(response.GetRounds()) == 0
 	if err != nil {
 		// The claim is forgotten, so the peer is not asked again until it repeats it.
 		p.Height = 0

@@ -16,6 +16,8 @@ type Prover interface {
 	// ListHandovers returns up to limit consecutive handovers, from the one that ends the given committee's term.
 	ListHandovers(committeeHash chain.Hash, limit int) ([]chain.CertifiedHeader, error)
 	ProveHistory(treeSize, index uint64) (chain.HistoryProof, error)
+	// FindGapStart returns the first height of a run of missing rounds that contains height, or else height. It does no I/O.
+	FindGapStart(height uint64) uint64
 }
 
 // Archive is a History that can answer every query.
@@ -71,10 +73,11 @@ func (b *responseBuilder) addHeaders(headers ...chain.CertifiedHeader) {
 	}
 }
 
-// addJump answers a requester whose tip has tipHeight and names committeeHash with the last of targets, and reports whether it could.
+// addJump answers request with the last of targets, and reports whether it could.
 // If the handovers in between exceed targetSize, the jump ends at the first one that does not fit.
-func (b *responseBuilder) addJump(prover Prover, tipHeight uint64, committeeHash chain.Hash, targets verification.JumpRange) bool {
-	height := targets.MaxHeight
+func (b *responseBuilder) addJump(prover Prover, request *wire.Message, targets verification.JumpRange) bool {
+	tipHeight, height := request.GetHeight()-2, targets.MaxHeight
+	committeeHash := parseHash(request.GetSyncRequest().GetNextCommitteeHash())
 	// After an error the list is short, and ends before the target's committee.
 	handovers, _ := prover.ListHandovers(committeeHash, verification.MaxRoundCount)
 	for index, handover := range handovers {
@@ -94,11 +97,15 @@ func (b *responseBuilder) addJump(prover Prover, tipHeight uint64, committeeHash
 	if err != nil || !targets.Contains(target) || target.Header.CommitteeHash != committeeHash {
 		return false
 	}
+	b.addRound(target, false)
+	b.addNamedCommittees(&target.Header)
 	proof, err := prover.ProveHistory(target.Header.HistorySize(), tipHeight/2-1)
+	if err != nil {
+		b.response.IsUnprovenJump = true
+		return request.GetSyncRequest().GetIsFallback()
+	}
 	for _, hash := range append([]chain.Hash{proof.Leaf}, proof.Path...) {
 		b.response.JumpProof = append(b.response.JumpProof, hash[:]...)
 	}
-	b.addRound(target, false)
-	b.addNamedCommittees(&target.Header)
-	return err == nil
+	return true
 }

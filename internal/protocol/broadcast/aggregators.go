@@ -24,7 +24,7 @@ const (
 
 // Roles is a member's part in the leaderless views, as its status announces it.
 type Roles struct {
-	// IsAggregator asks for every vote. Release 0fe89c5 sends its votes only to such members.
+	// IsAggregator asks for every vote.
 	IsAggregator bool
 	// Subscriptions are the candidates for this member's aggregators, and may include this member.
 	Subscriptions chain.Bitmap

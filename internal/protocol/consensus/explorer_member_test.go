@@ -109,17 +109,17 @@ func (m *member) replayLog(v version) instance {
 
 func (m *member) newInstance(v version) instance {
 	committee := m.config.committee
-	offenders := chain.NewBitmap(len(committee.Members))
+	excludedMembers := chain.NewBitmap(len(committee.Members))
 	canVote := func() bool { return true }
 	if v == releasedVersion {
 		return releasedInstance{released.New(released.Config{
 			Committee: committee, Signer: acceptingKeys{}, Verifier: acceptingKeys{},
-			GetBlock: m.getBlock, CanVote: canVote, Effects: m, Offenders: offenders,
+			GetBlock: m.getBlock, CanVote: canVote, Effects: m, Offenders: excludedMembers,
 		})}
 	}
 	return currentInstance{consensus.New(consensus.Config{
 		Committee: committee, Signer: acceptingKeys{}, Verifier: acceptingKeys{},
-		GetBlock: m.getBlock, CanVote: canVote, Effects: m, Offenders: offenders,
+		GetBlock: m.getBlock, CanVote: canVote, Effects: m, ExcludedMembers: excludedMembers,
 	})}
 }
 

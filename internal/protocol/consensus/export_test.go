@@ -15,6 +15,9 @@ const MaxKeyedBlockCount = 4
 // AppendStateKey encodes the state that the voting rules read, except the decision. The explorer merges states with equal keys.
 func (i *Instance) AppendStateKey(key []byte) []byte {
 	key = append(key, byte(i.view), byte(i.lastNotarizeView))
+	if i.isClosed {
+		key = append(key, 'c')
+	}
 	for _, certificate := range [...]*Certificate{i.notarization, i.firstNotarization} {
 		key = append(key, '|')
 		if certificate != nil {
@@ -57,13 +60,13 @@ func (i *Instance) encodeViewFlags(view uint32) (flags byte) {
 // A field that AppendStateKey lacks would make the explorer merge different states, and miss executions.
 func TestStateKeyCoversEveryField(t *testing.T) {
 	keyed := []string{
-		"view", "views", "notarization", "firstNotarization", "notarizedViews", "lock", "lastNotarizeView",
+		"view", "views", "notarization", "firstNotarization", "notarizedViews", "lock", "lastNotarizeView", "isClosed",
 		"blockHash", "views", // lock
 		"certificates", "ownVotes", // viewState
 	}
 	// These are constant, empty between the explorer's actions, or read only by policy. The explorer keys decision itself.
 	unkeyed := []string{
-		"config", "frozen", "pairingBudget", "receivedCertificates", "quorums", "decision",
+		"config", "frozen", "pairingBudget", "receivedCertificates", "quorums", "decision", "closure",
 		"tallies", "voters", "votedWeight", // viewState
 	}
 

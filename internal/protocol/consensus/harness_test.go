@@ -32,15 +32,15 @@ func newUnfrozenHarness(memberCount int) *harness {
 	}
 	h.Instance = New(
 		Config{
-			Scope:     tip.Scope(),
-			Height:    1,
-			Committee: tip.Committee,
-			Signer:    chaintest.NewKey(0),
-			Verifier:  h,
-			Effects:   h,
-			GetBlock:  func(hash chain.Hash) *pool.Block { return h.blocks[hash] },
-			CanVote:   func() bool { return h.canVote },
-			Offenders: chain.NewBitmap(memberCount),
+			Scope:           tip.Scope(),
+			Height:          1,
+			Committee:       tip.Committee,
+			Signer:          chaintest.NewKey(0),
+			Verifier:        h,
+			Effects:         h,
+			GetBlock:        func(hash chain.Hash) *pool.Block { return h.blocks[hash] },
+			CanVote:         func() bool { return h.canVote },
+			ExcludedMembers: chain.NewBitmap(memberCount),
 		},
 	)
 	return h

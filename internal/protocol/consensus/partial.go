@@ -36,7 +36,7 @@ func (i *Instance) DescribePartialQuorum(vote chain.Vote) *wire.PartialQuorum {
 }
 
 // CompleteQuorum accepts the certificate that the shares of message and the held ones form, if their sum is valid.
-// The shares of message enter no tally, and an invalid sum makes no offender: their sender has not verified them.
+// The shares of message enter no tally, and an invalid sum excludes no member: their sender has not verified them.
 func (i *Instance) CompleteQuorum(message *wire.PartialQuorum) (isInvalid bool) {
 	vote, shares, ok := message.Parse(len(i.config.Committee.Members))
 	if !ok {

@@ -76,7 +76,7 @@ func TestSharesOfAnotherMemberCompleteAQuorum(t *testing.T) {
 	require.Empty(t, h.drops)
 }
 
-func TestInvalidShareInAPartialQuorumMakesNoOffenderAndEntersNoTally(t *testing.T) {
+func TestInvalidShareInAPartialQuorumExcludesNoMemberAndEntersNoTally(t *testing.T) {
 	vote := newNotarize(0, blockA)
 	h := newHarness(partialMemberCount)
 	h.deliverVotes(vote, 1, 2, 3, 4, 5, 6)
@@ -85,7 +85,7 @@ func TestInvalidShareInAPartialQuorumMakesNoOffenderAndEntersNoTally(t *testing.
 	message.Shares = h.signVote(8, vote).GetShare()
 	require.True(t, h.CompleteQuorum(message))
 	require.Nil(t, h.Notarization())
-	require.Zero(t, h.config.Offenders.Count())
+	require.Zero(t, h.config.ExcludedMembers.Count())
 	require.Equal(t, []string{wire.DropInvalid}, h.drops)
 
 	h.deliverVotes(vote, 7)

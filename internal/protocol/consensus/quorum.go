@@ -76,13 +76,13 @@ func (i *Instance) verifyQuorum(q *quorum) {
 
 // continueSearch performs one pairing of the bisection at most.
 func (i *Instance) continueSearch(q *quorum) {
-	// A member that has become an offender since its vote arrived needs no second search.
-	offenderVotes := slices.DeleteFunc(i.listUnverifiedVotes(q.vote), func(v *receivedVote) bool {
-		return !i.config.Offenders.Has(v.member)
+	// A member that has been excluded since its vote arrived needs no second search.
+	excludedMemberVotes := slices.DeleteFunc(i.listUnverifiedVotes(q.vote), func(v *receivedVote) bool {
+		return !i.config.ExcludedMembers.Has(v.member)
 	})
 	switch {
-	case len(offenderVotes) > 0:
-		for _, v := range offenderVotes {
+	case len(excludedMemberVotes) > 0:
+		for _, v := range excludedMemberVotes {
 			i.discardVote(v)
 		}
 		*q = quorum{vote: q.vote}
@@ -125,7 +125,7 @@ func (i *Instance) setInvalidGroup(q *quorum, group []*receivedVote) {
 	}
 	q.invalidGroup = nil
 	i.discardVote(group[0])
-	i.markOffender(group[0].member)
+	i.excludeMember(group[0].member)
 }
 
 func (i *Instance) listUnverifiedVotes(vote chain.Vote) []*receivedVote {

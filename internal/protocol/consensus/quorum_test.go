@@ -38,7 +38,7 @@ func (h *harness) runBoundedStep(t *testing.T) {
 	require.LessOrEqual(t, h.checkCount-previousCount, maxPairingsPerStep)
 }
 
-func TestSearchContinuesInLaterStepsAndFindsEachOffenderOnce(t *testing.T) {
+func TestSearchContinuesInLaterStepsAndFindsEachExcludedMemberOnce(t *testing.T) {
 	h := newHarness(searchMemberCount)
 	h.Notarize(blockA)
 	h.receiveMixedVotes(newNotarize(0, blockA))
@@ -47,7 +47,7 @@ func TestSearchContinuesInLaterStepsAndFindsEachOffenderOnce(t *testing.T) {
 		require.True(t, h.HasPendingVerification())
 		h.runBoundedStep(t)
 	}
-	require.Equal(t, searchForgerCount, h.config.Offenders.Count())
+	require.Equal(t, searchForgerCount, h.config.ExcludedMembers.Count())
 	require.Less(t, h.checkCount, 3*searchMemberCount/2)
 
 	h.runBoundedStep(t)
@@ -97,7 +97,7 @@ func TestForgedCertificatesAreVerifiedWithinTheBudget(t *testing.T) {
 	for h.HasPendingVerification() {
 		h.runBoundedStep(t)
 	}
-	require.Equal(t, searchForgerCount, h.config.Offenders.Count())
+	require.Equal(t, searchForgerCount, h.config.ExcludedMembers.Count())
 }
 
 func TestSearchEndsWhenItsViewLeavesTheWindow(t *testing.T) {

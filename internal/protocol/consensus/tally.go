@@ -88,8 +88,8 @@ func (i *Instance) ReceiveVote(member int, message *wire.Vote) {
 	switch {
 	case !ok:
 		i.config.Effects.ReportDrop(wire.DropMalformed)
-	case i.config.Offenders.Has(member):
-		i.config.Effects.ReportDrop(wire.DropOffender)
+	case i.config.ExcludedMembers.Has(member):
+		i.config.Effects.ReportDrop(wire.DropExcludedMember)
 	case vote.View < i.getFirstView():
 		i.config.Effects.ReportDrop(wire.DropOld)
 	case vote.View > i.view+ViewWindow:
@@ -112,7 +112,7 @@ func (s *viewState) findConflict(member int, vote chain.Vote) *receivedVote {
 func (i *Instance) addVote(v *receivedVote) {
 	state := i.getView(v.View)
 	if earlier := state.findConflict(v.member, v.Vote); earlier != nil {
-		// Every state answer repeats the vote. A stalled height that needs the member must be able to pardon it.
+		// Every state answer repeats the vote. A stalled height that needs the member must be able to clear its exclusion.
 		if !earlier.isContradicted {
 			earlier.isContradicted = true
 			i.reportConflict(earlier, v)
@@ -132,7 +132,7 @@ func (i *Instance) addVote(v *receivedVote) {
 	if committee.IsQuorum(t.blockWeights[v.BlockHash]) {
 		i.addQuorum(v.Vote)
 	}
-	if v.Kind != chain.Finalize && !state.voters.Has(v.member) {
+	if (v.Kind == chain.Notarize || v.Kind == chain.Nullify) && !state.voters.Has(v.member) {
 		state.voters.Set(v.member)
 		state.votedWeight += committee.Members[v.member].Weight
 	}
@@ -152,7 +152,7 @@ func (i *Instance) discardVote(v *receivedVote) {
 // reportConflict needs no pairing: the connection proves to this member who sent votes.
 func (i *Instance) reportConflict(votes ...*receivedVote) {
 	member := votes[0].member
-	i.markOffender(member)
+	i.excludeMember(member)
 
 	evidence := &chain.Evidence{FormatVersion: i.config.Scope.FormatVersion, Incarnation: i.config.Scope.Incarnation,
 		CommitteeHash: i.config.Committee.Hash(), Height: i.config.Height, Member: member}
@@ -164,7 +164,7 @@ func (i *Instance) reportConflict(votes ...*receivedVote) {
 	i.config.Effects.ReportConflict(evidence)
 }
 
-func (i *Instance) markOffender(member int) {
-	i.config.Offenders.Set(member)
+func (i *Instance) excludeMember(member int) {
+	i.config.ExcludedMembers.Set(member)
 	i.config.Effects.ReportDrop(wire.DropInvalid)
 }

@@ -57,7 +57,7 @@ func (p *Pacemaker) listCandidates(view uint32) []int {
 	if e.candidates == nil {
 		e.candidates = DrawCandidates(p.Members.Committee, p.NetworkID, p.Height, view)
 		if view == FirstLedView {
-			e.candidates = slices.Concat(p.History.incumbents.members, e.candidates)
+			e.candidates = slices.Concat(p.History.previousLeaders.members, e.candidates)
 		}
 	}
 	return e.candidates

@@ -13,7 +13,7 @@ const (
 // History is what a member has learned from the earlier heights of its committee. The zero value is valid.
 // Members whose histories differ lose one view per height at most.
 type History struct {
-	incumbents incumbents
+	previousLeaders previousLeaders
 	// wasLed means that the previous height needed a leader. ledRounds counts the rounds in which both did.
 	wasLed    bool
 	ledRounds leakyBucket
@@ -26,7 +26,7 @@ func (h History) skipsUnion() bool { return h.ledRounds > maxLedRoundSurplus }
 
 // GetNextHistory returns the History of the next height, at the moment when this one is decided in decidedView.
 func (p *Pacemaker) GetNextHistory(decidedView uint32) History {
-	next := History{incumbents: p.chooseIncumbents(decidedView), wasLed: p.wasLed(decidedView), ledRounds: p.History.ledRounds}
+	next := History{previousLeaders: p.choosePreviousLeaders(decidedView), wasLed: p.wasLed(decidedView), ledRounds: p.History.ledRounds}
 	next.wasPriceLed = next.wasLed
 	if wire.IsSealHeight(p.Height) {
 		next.wasPriceLed = p.History.wasPriceLed

@@ -18,7 +18,7 @@ type proposal struct {
 // ReceiveProposal keeps member's first proposal of its highest view.
 func (p *Pacemaker) ReceiveProposal(member int, message *wire.Proposal) {
 	switch view := message.GetView(); {
-	case view == frozenView || !message.GetBlock().IsWellFormed(len(p.proposals)):
+	case view == frozenView || !message.GetBlock().IsWellFormed(len(p.proposals)) || len(message.GetConflicts()) > 2*len(p.proposals):
 		p.Members.ReportDrop(wire.DropMalformed)
 	case view > p.Agreement.View()+consensus.ViewWindow:
 		p.Members.ReportDrop(wire.DropFuture)
@@ -26,7 +26,7 @@ func (p *Pacemaker) ReceiveProposal(member int, message *wire.Proposal) {
 		p.Members.ReportDrop(wire.DropDuplicate)
 	default:
 		p.proposals[member] = proposal{view, chain.Hash(message.GetBlock().GetHash())}
-		p.Exchange.ReceiveProposal(member, message.GetBlock())
+		p.Exchange.ReceiveProposal(member, message)
 	}
 }
 
@@ -70,6 +70,16 @@ func (p *Pacemaker) getCollectionEnd(view uint32) time.Duration {
 	return min(p.latestFreezeAt, p.slowAt+timing.MaxGrace-timing.Grace) + p.getViewTiming(view).Collection
 }
 
+// holdsEveryReveal reports whether this member's price block contains every frozen set, announced or not.
+// It also requires a quorum's announcements, which show what each voter lacks.
+func (p *Pacemaker) holdsEveryReveal() bool {
+	if p.Pool.IsSeal() || !p.Pool.Members.Contains(p.Pool.Possible) {
+		return false
+	}
+	committee := p.Members.Committee
+	return committee.IsQuorum(committee.SumWeights(p.Exchange.Announcers) + p.Members.GetWeight(p.Members.Self))
+}
+
 // prepareNextView lets the next leader spread its block's reveals while the nullification is on its way.
 func (p *Pacemaker) prepareNextView() {
 	isLeaving := p.Agreement.HasVoted(p.view, chain.Nullify) && p.Agreement.Notarization() == nil
@@ -78,7 +88,7 @@ func (p *Pacemaker) prepareNextView() {
 	}
 	collectedAt := p.getCollectionEnd(p.view + 1)
 	p.Members.Clock.ScheduleAt(collectedAt)
-	if p.Members.Clock.HasReached(collectedAt) && !p.isCollectingReveals(p.view+1) {
+	if p.holdsEveryReveal() || p.Members.Clock.HasReached(collectedAt) && !p.isCollectingReveals(p.view+1) {
 		p.prepareBlock(p.view + 1)
 	}
 }
@@ -94,12 +104,13 @@ func (p *Pacemaker) isCollectingReveals(view uint32) bool {
 	return !p.Members.Clock.HasReached(endAt)
 }
 
-// prepareBlock fixes the block of all entries for view. A reveal that arrives later is in no timely member's frozen set,
+// prepareBlock fixes the block for view, of all entries that no closed set refuses.
+// A reveal that arrives later is in no timely member's frozen set,
 // and adding it would let faulty members put their reveals on the leader's uplink at the last moment.
 func (p *Pacemaker) prepareBlock(view uint32) *viewState {
 	state := p.getView(view)
 	if state.prepared == nil {
-		state.prepared = p.Pool.BuildAll()
+		state.prepared = p.Pool.BuildProposal()
 		state.isRelayed = p.Exchange.Spread(state.prepared)
 	}
 	return state
@@ -154,7 +165,8 @@ func (p *Pacemaker) proposeIfDue() {
 	}
 	startAt := p.getView(p.view).startAt
 	p.Members.Clock.ScheduleAt(startAt)
-	if !p.Members.Clock.HasReached(startAt) && !p.isNotarizationLate() {
+	isCollected := p.Agreement.IsNullified(p.view-1) && p.holdsEveryReveal()
+	if !p.Members.Clock.HasReached(startAt) && !p.isNotarizationLate() && !isCollected {
 		return
 	}
 

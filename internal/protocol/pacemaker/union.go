@@ -24,6 +24,11 @@ func (p *Pacemaker) findFrozenViewEnd() (endAt time.Duration, isKnown bool) {
 		return p.findPostQuorumEnd()
 	}
 
+	// No union needs the remaining announcements, and the nullification overlaps the leader's collection.
+	if p.skipsUnion() {
+		return p.Members.Clock.Now, true
+	}
+
 	// Members that finalize a notarization of frozenView are locked, and unionView then fails. Members whose announcements
 	// are still in transit may add to the union. Once neither is possible, waiting gains nothing.
 	committee := p.Members.Committee
@@ -47,7 +52,7 @@ func (p *Pacemaker) notarizeUnion() (hasVoted bool) {
 		return p.notarizeBlock(notarization.BlockHash, notarization.Signers)
 	}
 
-	union := p.getUnion()
+	union := p.Pool.Omit(p.getUnion(), p.Pool.Absences.Absent)
 	if !p.Pool.Members.Contains(union) {
 		return false
 	}

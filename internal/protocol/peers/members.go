@@ -2,6 +2,7 @@ package peers
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 type Members struct {
 	*Table
 	Committee *chain.Committee
+	// CommitteeTag names Committee in a status. It is never 0, and too long for a proposer to repeat in a successor.
+	CommitteeTag uint64
 	// Self is this node's member index, or -1.
 	Self int
 	// Peers is indexed by member. The own one is never connected.
@@ -30,9 +33,9 @@ type Members struct {
 
 // NewMembers returns committee as the node with key sees it.
 func (t *Table) NewMembers(committee *chain.Committee, key chain.MemberKey, period time.Duration) *Members {
-	count := len(committee.Members)
+	count, hash := len(committee.Members), committee.Hash()
 	m := &Members{
-		Table: t, Committee: committee, Self: committee.FindMember(key),
+		Table: t, Committee: committee, CommitteeTag: binary.BigEndian.Uint64(hash[:]) | 1, Self: committee.FindMember(key),
 		Clock: t.clock, Timing: timer.NewTiming(period, 0, count), period: period,
 	}
 	for offset, member := range committee.Members {
@@ -117,6 +120,9 @@ func (m *Members) FindResponsive(round uint64) chain.Bitmap {
 
 // IsHonestMemberAbove reports whether members of at least W/3 claim a height above limit.
 func (m *Members) IsHonestMemberAbove(limit uint64) bool {
+	if m.Claims.MaxHeight <= limit {
+		return false
+	}
 	var weight uint64
 	for member, p := range m.Peers {
 		if p.Height > limit && p.IsConnected {

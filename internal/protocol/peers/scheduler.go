@@ -26,11 +26,11 @@ const (
 	urgentShareFactor = 128
 	// minShareDivisor gives every mesh peer half of the mean share: a quorum or a handover may need the lightest.
 	minShareDivisor = 2
-	// outsidersShare lets each of 256 outsiders fetch a round of 4,000 pairs in about 8 s, while the faulty third floods the uplink.
-	outsidersShare = 1.0 / 8
-	// outsidersRate, in bytes per second, applies while only outsiders have transfers. They may be outsidersBurst ahead of it.
-	outsidersRate  = UplinkRate / 2
-	outsidersBurst = 250 * time.Millisecond
+	// nonMembersShare lets each of 256 non-members fetch a round of 4,000 pairs in about 8 s, while the faulty third floods the uplink.
+	nonMembersShare = 1.0 / 8
+	// nonMembersRate, in bytes per second, applies while only non-members have transfers. They may be nonMembersBurst ahead of it.
+	nonMembersRate  = UplinkRate / 2
+	nonMembersBurst = 250 * time.Millisecond
 )
 
 // TransferKind orders the transfers to one peer: the lowest kind is sent first.
@@ -87,8 +87,8 @@ type scheduler struct {
 	// chargedSize counts every byte that was queued. Those bytes have left at idleAt.
 	chargedSize int
 	idleAt      time.Duration
-	// outsidersIdleAt is when the transfers that outsidersRate applies to would have left at that rate.
-	outsidersIdleAt time.Duration
+	// nonMembersIdleAt is when the transfers that nonMembersRate applies to would have left at that rate.
+	nonMembersIdleAt time.Duration
 	// stalledSince is when the waiting transfers first found the backlog full, or 0.
 	stalledSince time.Duration
 }
@@ -171,12 +171,12 @@ func (t *Table) ReleaseTransfers() {
 	}
 	for len(t.backlogged) > 0 && t.idleAt <= t.clock.Now+maxBacklog {
 		t.stalledSince = 0
-		switch resumeAt := t.outsidersIdleAt - outsidersBurst; {
+		switch resumeAt := t.nonMembersIdleAt - nonMembersBurst; {
 		case slices.ContainsFunc(t.backlogged, func(p *Peer) bool { return p.IsInMesh }):
 			t.sendNextTransfer()
 		case t.clock.HasReached(resumeAt):
 			size := t.sendNextTransfer()
-			t.outsidersIdleAt = max(t.outsidersIdleAt, t.clock.Now) + time.Duration(size)*time.Second/outsidersRate
+			t.nonMembersIdleAt = max(t.nonMembersIdleAt, t.clock.Now) + time.Duration(size)*time.Second/nonMembersRate
 		default:
 			t.clock.ScheduleAt(resumeAt + maxBacklog)
 			return
@@ -223,17 +223,17 @@ func (t *Table) sendNextTransfer() (size int) {
 	return size
 }
 
-// newShareFunction returns the share of each peer. Outsiders divide outsidersShare, because they can connect under any number of keys.
+// newShareFunction returns the share of each peer. Non-members divide nonMembersShare, because they can connect under any number of keys.
 func (t *Table) newShareFunction() func(*Peer) float64 {
-	outsiderCount := 0
+	nonMemberCount := 0
 	for _, p := range t.backlogged {
 		if !p.IsInMesh {
-			outsiderCount++
+			nonMemberCount++
 		}
 	}
 	return func(p *Peer) float64 {
 		if !p.IsInMesh {
-			return min(t.minShare, max(outsidersShare, t.minShare)/float64(max(outsiderCount, 1)))
+			return min(t.minShare, max(nonMembersShare, t.minShare)/float64(max(nonMemberCount, 1)))
 		}
 		return max(p.share, t.minShare)
 	}

@@ -103,7 +103,7 @@ func TestUseOfAnIdleUplinkCostsNoLaterShare(t *testing.T) {
 	require.InDelta(t, u.countServed(u.members[0]), u.countServed(u.members[1]), 2)
 }
 
-func TestOutsidersShareOneMinimumShare(t *testing.T) {
+func TestNonMembersShareOneMinimumShare(t *testing.T) {
 	u := newUplink(1, 1)
 	u.scheduleStream(u.members[0], math.MaxInt)
 	for index := range byte(200) {
@@ -113,7 +113,7 @@ func TestOutsidersShareOneMinimumShare(t *testing.T) {
 	require.InEpsilon(t, len(u.served)/(minShareDivisor+1), len(u.served)-u.countServed(u.members[0]), 0.1)
 }
 
-func TestOutsidersGetHalfOfAnIdleUplink(t *testing.T) {
+func TestNonMembersGetHalfOfAnIdleUplink(t *testing.T) {
 	u := newUplink(1, 1)
 	for index := range byte(20) {
 		u.scheduleStream(u.Connect(chain.MemberKey{index, 1}), math.MaxInt)
@@ -124,7 +124,7 @@ func TestOutsidersGetHalfOfAnIdleUplink(t *testing.T) {
 	u.served = nil
 	u.scheduleStream(u.members[0], math.MaxInt)
 	u.releaseFor(time.Second)
-	require.InEpsilon(t, 2*UplinkRate/3/testTransferSize, u.countServed(u.members[0]), 0.05, "the member has twice the outsiders' share")
+	require.InEpsilon(t, 2*UplinkRate/3/testTransferSize, u.countServed(u.members[0]), 0.05, "the member has twice the non-members' share")
 }
 
 func TestTransfersWaitForOwnMessages(t *testing.T) {

@@ -33,11 +33,14 @@ type Peer struct {
 	// IsProofRequested means that it was asked to prove Incarnation, which it may be from ProofAllowedAt on.
 	IsProofRequested bool
 	ProofAllowedAt   time.Duration
+	// SearchAllowedAt is the earliest time of the next search of the stored rounds for its request.
+	SearchAllowedAt time.Duration
 	// Status is its newest one, or nil. WallOrigin is its wall time at the driver's monotonic time 0.
 	Status     *wire.Status
 	WallOrigin time.Time
-	// MaxWallOrigin is the highest WallOrigin since the own start, as far as LimitMaxWallOrigin has not lowered it.
-	MaxWallOrigin time.Time
+	// ProvenLag is how far its clock is behind the own one at least, by its last clock answer.
+	ProvenLag             time.Duration
+	ClockRequestAllowedAt time.Duration
 	// CurrentStatusAt is the arrival of Status if that named a recent height, or 0. StatusPolledAt is the last request for one.
 	CurrentStatusAt, StatusPolledAt time.Duration
 	// Buffered holds its messages for the next heights.
@@ -60,6 +63,7 @@ const (
 	ReplyDocument
 	ReplyFence
 	ReplyProof
+	ReplyClock
 	replyKindCount
 )
 
@@ -80,7 +84,11 @@ func newLimiter(kind ReplyKind) *rate.Limiter {
 // Table holds the connected peers and those of the mesh, and collects the messages to them.
 type Table struct {
 	// List makes iteration deterministic. Callers do not modify it.
-	List        []*Peer
+	List []*Peer
+	// Claims encloses those of List.
+	Claims ClaimBounds
+	// Version rises with each change of a peer's connection or status.
+	Version     uint64
 	clock       *timer.Clock
 	reportDrop  func(reason string)
 	byKey       map[chain.MemberKey]*Peer
@@ -91,7 +99,8 @@ type Table struct {
 
 // NewTable returns an empty table. reportDrop counts the messages that are not acted on.
 func NewTable(clock *timer.Clock, reportDrop func(reason string)) *Table {
-	return &Table{clock: clock, reportDrop: reportDrop, byKey: map[chain.MemberKey]*Peer{}, scheduler: scheduler{minShare: 1}}
+	return &Table{Claims: widestClaimBounds, clock: clock, reportDrop: reportDrop, byKey: map[chain.MemberKey]*Peer{},
+		scheduler: scheduler{minShare: 1}}
 }
 
 // Get returns the peer with key, or nil.
@@ -108,6 +117,7 @@ func (t *Table) getOrAdd(key chain.MemberKey) *Peer {
 // Connect starts a new connection, on which no earlier claim of a height holds.
 func (t *Table) Connect(key chain.MemberKey) *Peer {
 	p := t.getOrAdd(key)
+	t.Version++
 	p.IsConnected = true
 	p.ConnectedAt = t.clock.Now
 	p.Incarnation, p.Height = 0, 0
@@ -118,6 +128,7 @@ func (t *Table) Connect(key chain.MemberKey) *Peer {
 
 // Disconnect ends a connection, and forgets a peer outside the mesh.
 func (t *Table) Disconnect(p *Peer) {
+	t.Version++
 	p.IsConnected = false
 	t.cancelTransfers(p)
 	if !p.IsInMesh {
@@ -200,19 +211,8 @@ func (t *Table) TakeMessages() []Envelope {
 	return messages
 }
 
-// RecordWallOrigin takes in the clock reading of a status.
-func (p *Peer) RecordWallOrigin(origin time.Time) {
-	p.WallOrigin = origin
-	if origin.After(p.MaxWallOrigin) {
-		p.MaxWallOrigin = origin
-	}
-}
-
-// LimitMaxWallOrigin sets MaxWallOrigin to decay below the lower of itself and ownOrigin, but not below WallOrigin.
-func (p *Peer) LimitMaxWallOrigin(ownOrigin time.Time, decay time.Duration) {
-	if p.MaxWallOrigin.After(ownOrigin) {
-		p.MaxWallOrigin = ownOrigin
-	}
-	p.MaxWallOrigin = p.MaxWallOrigin.Add(-decay)
-	p.RecordWallOrigin(p.WallOrigin)
+// GetClaimedLag returns how far its clock is behind the own one by WallOrigin. A delayed message overstates that.
+// The monotonic clock extrapolates the reading, so a step of the own wall clock is not taken for a step of all.
+func (p *Peer) GetClaimedLag(clock *timer.Clock) time.Duration {
+	return clock.WallOrigin.Sub(p.WallOrigin)
 }

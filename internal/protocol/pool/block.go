@@ -109,3 +109,12 @@ func (p *Pool) decodeCandidate(candidate *Candidate) error {
 	}
 	return nil
 }
+
+// ResolveLogged returns the block that description, a record of the own log, describes. It returns nil if description is
+// malformed, or if Resolve cannot build the block.
+func (p *Pool) ResolveLogged(description *wire.Block) *Block {
+	if !description.IsWellFormed(len(p.entries)) {
+		return nil
+	}
+	return p.Resolve(&Candidate{Description: description})
+}

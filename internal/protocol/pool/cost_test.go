@@ -135,5 +135,6 @@ func TestKnownRepeatedFalseDescriptionIsBuiltAgain(t *testing.T) {
 	if resolveAllocations > buildAllocations/2 {
 		violation = fmt.Errorf("a repeated description takes %v allocations, and a build %v", resolveAllocations, buildAllocations)
 	}
+	knownbug.ExpectAtMost(t, "KP21", "the number of builds per description", resolveAllocations/buildAllocations, 1.5)
 	knownbug.ExpectFailure(t, "KP21", violation)
 }

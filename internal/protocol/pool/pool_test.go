@@ -70,12 +70,12 @@ func TestRepeatedRevealCountsOnce(t *testing.T) {
 func TestRevealMustOpenItsOwnSealedCommit(t *testing.T) {
 	f := newFixture(chaintest.Options{})
 	original := f.Reveals[1].Encode()
-	copied, altered, outsider := *f.Reveals[1], *f.Reveals[1], *f.Reveals[1]
-	copied.Member, outsider.Member, altered.Prices = 2, 7, []chain.Price{1, 2}
+	copied, altered, nonMember := *f.Reveals[1], *f.Reveals[1], *f.Reveals[1]
+	copied.Member, nonMember.Member, altered.Prices = 2, 7, []chain.Price{1, 2}
 	// Member 2 has sealed member 1's digest.
 	f.Seal.Commits[2].Digest = f.Seal.Commits[1].Digest
 	for name, encoded := range map[string][]byte{
-		"copy": copied.Encode(), "other prices": altered.Encode(), "non-member": outsider.Encode(),
+		"copy": copied.Encode(), "other prices": altered.Encode(), "non-member": nonMember.Encode(),
 		"other round": newFixture(chaintest.Options{Round: 2}).Reveals[1].Encode(),
 		"short salt":  slices.Delete(slices.Clone(original), 6, 34),
 	} {

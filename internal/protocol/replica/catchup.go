@@ -43,10 +43,8 @@ func (r *Replica) findCatchUpEnd(h *height) time.Duration {
 		endAt = max(endAt, c.pendingAt+r.members.Timing.HandoverCatchUp)
 	}
 
-	// This matters if faulty ticks start rounds early, much less than a period apart. In late rounds it would keep up the backlog.
 	oldest := c.tips[slices.IndexFunc(c.tips, func(tip tipArrival) bool { return tip.height+r.getWindowHeightCount() > h.number })]
-	fetchedAt := oldest.at + genesis.Period()*time.Duration(genesis.WindowSize())*2/5
-	return max(endAt, min(fetchedAt, r.pacer.GetQuorumSampleTime(h.round, r.wall)))
+	return max(endAt, oldest.at+r.members.Timing.CatchUp)
 }
 
 // getCatchUpTime returns how long a timely member may need to fetch the tip, whose pairs a handover may have replaced.

@@ -16,7 +16,7 @@ func TestForgerOfACertificateIsNotAskedAgain(t *testing.T) {
 	const claimCount = 100
 	claim := []*wire.Message{{Height: 1000, Body: &wire.Message_Status{Status: &wire.Status{}}}}
 	config := newInjectionConfig(faultyMember, -20*time.Second, func() []*wire.Message { return claim })
-	setByzantine(&config, []int{faultyMember}, byzantine.LieSync)
+	setByzantine(&config, []int{faultyMember}, byzantine.ForgeSync)
 	for fault := config.Faults[0]; len(config.Faults) < claimCount; config.Faults = append(config.Faults, fault) {
 		fault.At += 100 * time.Millisecond
 	}

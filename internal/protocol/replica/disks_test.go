@@ -12,6 +12,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/signing"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
@@ -30,7 +31,7 @@ type diskNetwork struct {
 	// certified has every round that any node has stored with its own certificate, by number.
 	certified map[uint64][]chain.Hash
 	evidence  []*chain.Evidence
-	// checkpointHeight is the Config.CheckpointHeight of later starts.
+	// checkpointHeight is the Config.Checkpoint.Height of later starts.
 	checkpointHeight uint64
 }
 
@@ -84,8 +85,9 @@ func newStoppedNetwork(t *testing.T, genesis *chain.Genesis) *diskNetwork {
 }
 
 // newDiskNetwork returns four running members that have stored round 1.
-func newDiskNetwork(t *testing.T) *diskNetwork {
-	const memberCount = 4
+func newDiskNetwork(t *testing.T) *diskNetwork { return newSizedDiskNetwork(t, 4) }
+
+func newSizedDiskNetwork(t *testing.T, memberCount int) *diskNetwork {
 	n := newStoppedNetwork(t, chaintest.NewBuilder(memberCount, 1, 1000).Tip.Genesis)
 	for id := range memberCount {
 		n.nodes = append(n.nodes, new(diskNode))
@@ -106,7 +108,7 @@ func (n *diskNetwork) startNodes(ids ...int) {
 			Genesis: n.genesis, Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, Random: n.random,
 			Sample:  func([]string) chain.Report { return chain.NewExactReport([]chain.Price{chain.MinPrice}) },
 			History: node, Log: slices.Clone(node.log), IsLogLost: node.isLogLost,
-			CheckpointHeight: n.checkpointHeight,
+			Checkpoint: signing.Checkpoint{Height: n.checkpointHeight},
 		}, n.now)
 		require.NoError(n.t, err)
 		n.resumeNode(id)

@@ -16,20 +16,20 @@ const sampleEstimateTolerance = 10 * time.Millisecond
 // advancePacer ticks, and chooses the round and the sample time of the newest slot.
 func (r *Replica) advancePacer() {
 	h := r.getNewestSlot().seal
-	previousPulse, progress := r.pacer.Pulse(), r.getProgress()
+	previousTickQuorum, progress := r.pacer.TickQuorum(), r.getProgress()
 	r.pacer.Advance(r.wall, progress)
 
-	pulse := r.pacer.Pulse()
-	if pulse > previousPulse {
-		r.output.Events = append(r.output.Events, Event{Kind: EventPulse, Height: h.number, Round: pulse})
+	tickQuorum := r.pacer.TickQuorum()
+	if tickQuorum > previousTickQuorum {
+		r.output.Events = append(r.output.Events, Event{Kind: EventTickQuorum, Height: h.number, Round: tickQuorum})
 	}
 	if progress.IsSealed || progress.HasCommitted {
 		return
 	}
-	// Beside commits of more than W/3, the honest members can form no quorum for a later pulse.
-	h.round = cmp.Or(progress.CommitRound, max(pulse, progress.ParentRound+1))
+	// Beside commits of more than W/3, the honest members can form no quorum for a later tick quorum.
+	h.round = cmp.Or(progress.CommitRound, max(tickQuorum, progress.ParentRound+1))
 	switch {
-	case r.pacer.HasPulsed(progress):
+	case r.pacer.HasTickQuorum(progress):
 		h.sampleAt = r.pacer.GetSampleTime(r.wall)
 	// The parent has passed that round. The seal needs this commit to end, after which the committee restarts.
 	case progress.CommitRound != 0:
@@ -42,10 +42,11 @@ func (r *Replica) advancePacer() {
 func (r *Replica) getProgress() round.Progress {
 	newest, parent := r.getNewestSlot(), r.tip.Header
 	progress := round.Progress{
-		ParentRound:  max(r.getParentRound(newest.seal), r.tip.MinRound()-1),
-		IsSealed:     newest.price != nil,
-		FollowsGap:   len(r.slots) == 1 && (parent.Round > parent.PreviousRound+1 || r.tip.Incarnation > parent.Round),
-		IsRecovering: !r.isCaughtUp,
+		ParentRound:   max(r.getParentRound(newest.seal), r.tip.MinRound()-1),
+		IsSealed:      newest.price != nil,
+		FollowsGap:    len(r.slots) == 1 && (parent.Round > parent.PreviousRound+1 || r.tip.Incarnation > parent.Round),
+		IsOverlapping: len(r.slots) > 1,
+		IsRecovering:  !r.isCaughtUp,
 	}
 	if !progress.IsSealed {
 		progress.HasCommitted, progress.CommitRound = newest.seal.signing.HasCommitted(), newest.seal.pool.GetCommitRound()
@@ -53,16 +54,16 @@ func (r *Replica) getProgress() round.Progress {
 	return progress
 }
 
-func (r *Replica) hasPulsed() bool { return r.pacer.HasPulsed(r.getProgress()) }
+func (r *Replica) hasTickQuorum() bool { return r.pacer.HasTickQuorum(r.getProgress()) }
 
 // estimateSampleTime tells the driver when to have fresh quotes.
 func (r *Replica) estimateSampleTime() {
-	if r.pacer.Pulse() == 0 {
+	if r.pacer.TickQuorum() == 0 {
 		return
 	}
 
 	sampleAt := r.pacer.GetSampleTime(r.wall)
-	if sampleAt < r.clock.Now && r.pacer.Pulse() == r.pacer.OwnTick() {
+	if sampleAt < r.clock.Now && r.pacer.TickQuorum() == r.pacer.OwnTick() {
 		sampleAt += r.config.Genesis.Period()
 	}
 	if sampleAt >= r.clock.Now && (sampleAt-r.estimatedSampleAt).Abs() > sampleEstimateTolerance {
@@ -71,7 +72,7 @@ func (r *Replica) estimateSampleTime() {
 	}
 }
 
-// sampleAndCommit commits once per seal height, at the sample time of the round that has pulsed.
+// sampleAndCommit commits once per seal height, at the sample time of the round that has a tick quorum.
 func (r *Replica) sampleAndCommit(h *height) {
 	if !h.pool.IsSeal() || h.signing.HasCommitted() || h.sampleAt == 0 {
 		return
@@ -80,6 +81,7 @@ func (r *Replica) sampleAndCommit(h *height) {
 	if r.tip.PendingCommitteeHash().IsZero() && r.signing.MayHandOver(h.signing, h.round) {
 		return
 	}
+	h.signing.Reserve()
 	sampleAt := h.sampleAt
 	// The others may have committed for a skipped round. A member that has fetched the parent learns that from its state request.
 	if r.published == nil && h.followsTip && h.round > r.getParentRound(h)+1 {
@@ -104,10 +106,9 @@ func (r *Replica) sampleAndCommit(h *height) {
 		return
 	}
 
-	r.pacer.RestartClockReadings()
 	h.dueAt = r.clock.Now
 	h.startAt = r.clock.Now
-	if h.round == r.pacer.Pulse() || h == r.getNewestSlot().seal {
+	if h.round == r.pacer.TickQuorum() || h == r.getNewestSlot().seal {
 		h.startAt = max(h.startAt, r.pacer.GetCollectionStart())
 	}
 	if h.followsTip {
@@ -116,6 +117,7 @@ func (r *Replica) sampleAndCommit(h *height) {
 		h.startAt = max(h.startAt, earlyStartAt)
 	}
 	h.startAt = max(h.startAt, r.findCatchUpEnd(h))
+	r.announceAbsences(h)
 	r.members.SendToMembers(r.members.Others, wire.NewEntryMessage(h.number, h.signing.GetOwnEntry()))
 	h.reportEvent(EventEntry, "")
 }
@@ -169,7 +171,7 @@ func (r *Replica) findAwaitedMembers(h *height) chain.Bitmap {
 	}
 	// A member's tick for this round can come after a quorum of commits, if its clock is slow.
 	// So can its ticks for the other open slots, if late rounds follow each other.
-	awaited := r.members.FindResponsive(r.tip.Header.Round)
+	awaited := r.responsiveToTip.find(r.members, r.tip.Header.Round).members
 	if r.tip.Incarnation == r.tip.Header.Incarnation {
 		return awaited
 	}

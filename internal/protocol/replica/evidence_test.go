@@ -10,7 +10,7 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
-// Member 3 sends member 0 two conflicting votes once round 1 has pulsed.
+// Member 3 sends member 0 two conflicting votes once round 1 has a tick quorum.
 func TestConflictingVotesAreVerifiedAfterTheRound(t *testing.T) {
 	for signer, expectedCount := range map[int]int{faultyMember: 1, nonMember: 0} {
 		network := newLockstepNetwork(t, [lockstepMemberCount][]*wire.Record{})

@@ -2,11 +2,11 @@ package replica
 
 import (
 	"cmp"
-	"encoding/binary"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/restart"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -69,7 +69,8 @@ func (r *Replica) observeClockStep(previousOrigin time.Time) {
 
 func (r *Replica) startFence() {
 	r.observeClock()
-	r.fence.Start(r.drawRandom(), r.pacer.GetClockRound(r.wall))
+	dueRound, minMemberCount := r.pacer.GetClockRound(r.wall)
+	r.fence.Start(r.drawRandom(), restart.TickBound{Round: dueRound, MinMemberCount: minMemberCount})
 }
 
 func (r *Replica) requestFenceAnswers() {
@@ -139,10 +140,9 @@ func (r *Replica) mayLackRounds() bool { return r.members.Self >= 0 && r.signing
 
 // newSigningStatus returns where this node may sign.
 func (r *Replica) newSigningStatus() *wire.SigningStatus {
-	committeeHash := r.tip.Committee.Hash()
 	status := &wire.SigningStatus{
-		CommitteeTag:     binary.BigEndian.Uint32(committeeHash[:]),
-		Fence:            r.getOpenFence(r.tip.Committee),
+		CommitteeTag:     r.members.CommitteeTag,
+		Fence:            r.getOpenFence(r.signing.GetFence(r.tip.Committee)),
 		IsFenced:         r.signing.GetRefusal().IsFenced(),
 		MayLackRounds:    r.mayLackRounds(),
 		MinRestart:       r.signing.GetMinRestart(),
@@ -150,14 +150,18 @@ func (r *Replica) newSigningStatus() *wire.SigningStatus {
 		EnteredRestart:   r.signing.GetEnteredRestart(),
 		IsRestarting:     r.signing.IsRestarting(),
 	}
-	// A node that is a few rounds behind may not know the pending committee yet.
-	status.PendingFence = r.getOpenFence(cmp.Or(r.documents.byHash[r.tip.Header.PendingCommitteeHash], r.tip.Committee))
+	// A node that is a few rounds behind may not know the pending committee yet. The answers of the current one
+	// do not limit a loss there, and no restart ends that without the operators.
+	status.PendingFence = max(status.Fence, r.getOpenFence(r.signing.GetLossLimit()))
+	if pending := r.documents.byHash[r.tip.Header.PendingCommitteeHash]; pending != nil {
+		status.PendingFence = r.getOpenFence(r.signing.GetFence(pending))
+	}
 	return status
 }
 
-// getOpenFence returns the fence under committee, or 0 if the chain has passed it.
-func (r *Replica) getOpenFence(committee *chain.Committee) uint64 {
-	if fence := r.signing.GetFence(committee); fence >= r.signing.GetStamp() {
+// getOpenFence returns fence, or 0 if the chain has passed it.
+func (r *Replica) getOpenFence(fence uint64) uint64 {
+	if fence >= r.signing.GetStamp() {
 		return fence
 	}
 	return 0

@@ -42,7 +42,7 @@ func requireFinalCommittee(t *testing.T, result *sim.Result) {
 	}
 }
 
-func TestHandoverLosesNoRoundAndCountsNewcomersInTheirFirst(t *testing.T) {
+func TestHandoverLosesNoRoundAndCountsNewMembersInTheirFirst(t *testing.T) {
 	config := newHandoverConfig(13, sim.ListNodes(0, 10), sim.ListNodes(3, 13))
 	result := runScenario(t, config)
 	for index, published := range result.Rounds {
@@ -117,7 +117,7 @@ func TestFortyOf120LeavingEarlyHaltSafelyUntilOneReturns(t *testing.T) {
 func TestWholeCommitteeIsReplacedOverThreeEpochs(t *testing.T) {
 	config := newHandoverConfig(12, sim.ListNodes(0, 6), sim.ListNodes(2, 8), sim.ListNodes(4, 10), sim.ListNodes(6, 12))
 	config.Rounds = 14
-	// A newcomer then follows all handovers from genesis, and another replays them from its disk.
+	// A new member then follows all handovers from genesis, and another replays them from its disk.
 	config.Faults = append(config.Faults,
 		sim.Fault{At: 10*period + period/2, Duration: time.Second, Nodes: []int{11}, Effect: sim.Crash{Disk: sim.DiskWiped}},
 		sim.Fault{At: 10*period + period/2, Duration: time.Second, Nodes: []int{10}, Effect: sim.Crash{}})

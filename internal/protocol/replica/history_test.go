@@ -45,7 +45,7 @@ func TestRestartedMemberChargesOldRoundsForTheLargestCommittee(t *testing.T) {
 	history := tipHistory{Builder: chaintest.NewBuilder(4, 1, 1000)}
 	largeRound := history.addTerm(400)
 	history.addTerm(1)
-	require.NoError(t, checkSyncCharge(t, history, largeRound))
+	require.Less(t, measureUndercharge(t, history, largeRound), 1.0)
 }
 
 func TestKnownUnreadableCommitteeUnderchargesEarlierRounds(t *testing.T) {
@@ -53,9 +53,15 @@ func TestKnownUnreadableCommitteeUnderchargesEarlierRounds(t *testing.T) {
 	largeRound := history.addTerm(400)
 	unreadableRound := history.addTerm(2)
 	history.addTerm(1)
-	require.NoError(t, checkSyncCharge(t, history, largeRound))
+	require.Less(t, measureUndercharge(t, history, largeRound), 1.0)
 	history.unreadableHash = unreadableRound.Header.CommitteeHash
-	knownbug.ExpectFailure(t, "KP21", checkSyncCharge(t, history, largeRound))
+	factor := measureUndercharge(t, history, largeRound)
+	knownbug.ExpectAtMost(t, "KP21", "the size of the rounds divided by their charge", factor, 15)
+	var violation error
+	if factor >= 1 {
+		violation = fmt.Errorf("the rounds have %.1f times the size of their charge, expected less than 1", factor)
+	}
+	knownbug.ExpectFailure(t, "KP21", violation)
 }
 
 // addTerm hands over to a committee with pairCount pairs, and returns its first round.
@@ -68,8 +74,9 @@ func (h *tipHistory) addTerm(pairCount int) *chain.Round {
 	return h.tipRound
 }
 
-// checkSyncCharge requests the rounds from largeRound on. The size of a job follows the charge for its rounds.
-func checkSyncCharge(t *testing.T, history tipHistory, largeRound *chain.Round) error {
+// measureUndercharge requests the rounds from largeRound on, and returns their size at that of largeRound, divided by the
+// TargetSize of the job, which follows the charge for them.
+func measureUndercharge(t *testing.T, history tipHistory, largeRound *chain.Round) float64 {
 	t.Helper()
 	now := replica.Instant{Monotonic: time.Second, Wall: time.UnixMilli(1000)}
 	config := replica.Config{
@@ -87,8 +94,5 @@ func checkSyncCharge(t *testing.T, history tipHistory, largeRound *chain.Round) 
 	jobs := member.Advance(now).SyncJobs
 	require.Len(t, jobs, 1)
 	earlierRoundCount := int(history.LatestHeight()-largeRound.Header.Height) / 2
-	if minSize := earlierRoundCount * len(largeRound.Encode()); jobs[0].TargetSize <= minSize {
-		return fmt.Errorf("TargetSize is %d bytes, expected more than %d", jobs[0].TargetSize, minSize)
-	}
-	return nil
+	return float64(earlierRoundCount*len(largeRound.Encode())) / float64(jobs[0].TargetSize)
 }

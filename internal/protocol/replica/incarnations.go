@@ -10,15 +10,14 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/restart"
+	"github.com/pico-markets/oracle/internal/protocol/restart/policy"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
 const (
 	// proofForgeryDelay keeps a peer from causing a pairing with each false claim of an incarnation.
-	proofForgeryDelay = time.Minute
-	// A search of the stored rounds for a restart reads about 20 of them, so searches are spaced and their results kept.
-	restartSearchInterval = time.Second
-	maxFoundRestartCount  = 16
+	proofForgeryDelay    = time.Minute
+	maxFoundRestartCount = 16
 )
 
 // incarnations is the state of following decided restarts, whether or not this node took part in them.
@@ -33,8 +32,8 @@ type incarnations struct {
 	nextNonMemberAt time.Duration
 
 	// found holds the restarts that searches of the stored rounds have found.
-	found        []*restart.Ballot
-	nextSearchAt time.Duration
+	found    []*restart.Ballot
+	searches policy.SearchLimiter
 }
 
 func (i *incarnations) noteDecision(decision *restart.Ballot, isLinked bool) {
@@ -52,6 +51,7 @@ func (r *Replica) observePosition(p *peers.Peer, message *wire.Message) {
 	}
 	if named.exceeds(position{p.Incarnation, p.Height}) {
 		p.Incarnation, p.Height = named.incarnation, named.height
+		r.peers.Claims.ObservePosition(p)
 	}
 	r.limitHeight(p)
 }
@@ -68,7 +68,7 @@ func (r *Replica) requestIncarnationProof() {
 	isHolder := func(p *peers.Peer) bool {
 		return p.IsConnected && p.Incarnation > r.tip.Incarnation && r.clock.HasReached(p.ProofAllowedAt)
 	}
-	if !slices.ContainsFunc(r.peers.List, isHolder) {
+	if r.peers.Claims.MaxIncarnation <= r.tip.Incarnation || !slices.ContainsFunc(r.peers.List, isHolder) {
 		return
 	}
 
@@ -96,23 +96,24 @@ func (r *Replica) answerIncarnationRequest(p *peers.Peer, request *wire.Message)
 	if request.GetIncarnation() >= r.tip.Incarnation || !r.peers.Admit(p, peers.ReplyProof) {
 		return
 	}
-	decision := r.findRestartAfter(request.GetIncarnation())
+	decision := r.findRestartAfter(p, request.GetIncarnation())
 	if decision == nil {
 		return
 	}
 
 	proof := decision.ProveHeader()
 	base := &decision.Base.Header
-	// A peer that is further behind gets the base by sync.
-	if hash := base.Hash(); base.Height <= request.GetHeight()+1 && !bytes.Equal(hash[:], request.GetIncarnationRequest()) {
+	// A peer that is further behind in the base's incarnation gets the base by sync.
+	isBehind := base.Height > request.GetHeight()+1 && base.Incarnation >= request.GetIncarnation()
+	if hash := base.Hash(); !isBehind && !bytes.Equal(hash[:], request.GetIncarnationRequest()) {
 		proof = decision.Prove()
 	}
 	message := &wire.Message{Height: r.current.number, Body: &wire.Message_IncarnationProof{IncarnationProof: proof}}
 	r.peers.ScheduleMessage(p, peers.Transfer{Kind: peers.TransferIncarnationProof}, message)
 }
 
-// findRestartAfter returns the decision of the chain's first restart above incarnation, or nil if it cannot be read now.
-func (r *Replica) findRestartAfter(incarnation uint64) *restart.Ballot {
+// findRestartAfter returns the decision of the chain's first restart above incarnation, or nil if it cannot be read for p now.
+func (r *Replica) findRestartAfter(p *peers.Peer, incarnation uint64) *restart.Ballot {
 	state := &r.incarnations
 	if r.tip.Header.Incarnation <= incarnation {
 		return r.signing.GetTipBallot()
@@ -122,13 +123,12 @@ func (r *Replica) findRestartAfter(incarnation uint64) *restart.Ballot {
 			return found
 		}
 	}
-	if !r.clock.HasReached(state.nextSearchAt) {
+	if !state.searches.Admit(r.members, p) {
 		return nil
 	}
-	state.nextSearchAt = r.clock.Now + restartSearchInterval
 
 	height := heightsPerRound * uint64(sort.Search(int(r.tip.Header.Height/heightsPerRound), func(index int) bool {
-		stored := r.readRound(heightsPerRound * uint64(index))
+		stored := r.readRoundOrEarlier(heightsPerRound * uint64(index))
 		return stored != nil && stored.Header.Incarnation > incarnation
 	}))
 	base, successor := r.readRound(height-heightsPerRound), r.readRound(height)
@@ -177,7 +177,7 @@ func (r *Replica) applyRestartDecision() bool {
 		return r.adoptBase(decision)
 	default:
 		state.decision = nil
-		return r.leaveDroppedBranch(&decision.Base.Header)
+		return r.leaveDroppedBranch(decision)
 	}
 }
 
@@ -205,9 +205,14 @@ func (r *Replica) adoptBase(decision *restart.Ballot) bool {
 		r.publish(Published{Round: base, Transcript: transcript})
 	// The adoption of an earlier restart has truncated the chain that the base was linked to.
 	default:
-		return r.leaveDroppedBranch(header)
+		return r.leaveDroppedBranch(decision)
 	}
+	r.enterIncarnation(decision, isHandover)
+	return true
+}
 
+// enterIncarnation follows the move of the tip to the base of decision. isHandover means that the base ends the term that has restarted.
+func (r *Replica) enterIncarnation(decision *restart.Ballot, isHandover bool) {
 	// The next committee may already continue from the handover's own certificate, in the header's incarnation.
 	if isHandover {
 		r.enterInstance(nil)
@@ -216,30 +221,6 @@ func (r *Replica) adoptBase(decision *restart.Ballot) bool {
 		r.enterInstance(decision)
 	}
 	r.output.Events = append(r.output.Events, Event{Kind: EventIncarnation, Height: r.current.number, Round: decision.Incarnation})
-	return true
-}
-
-// leaveDroppedBranch truncates the rounds that a restart on base has dropped. Sync then fetches the rounds up to base.
-func (r *Replica) leaveDroppedBranch(base *chain.Header) bool {
-	if r.tip.Incarnation <= base.Incarnation && r.tip.Header.Height < base.Height || base.Height == 0 {
-		return false
-	}
-	// No peer can fill the gap below a dropped round, so the tip returns to before that jump, and its handovers.
-	hasGap := false
-	for height := min(r.tip.Header.Height, base.Height-heightsPerRound); height >= r.config.CheckpointHeight; height -= heightsPerRound {
-		stored := r.readRound(height)
-		hasGap = hasGap || stored == nil
-		if stored == nil || stored.Header.Incarnation > base.Incarnation || !stored.IsCertified() && !stored.Header.IsHandover() {
-			continue
-		}
-		if !hasGap && stored.Header.NextCommitteeHash != r.tip.Committee.Hash() || !r.truncateChain(stored) {
-			return false
-		}
-		r.tip.Incarnation = stored.Header.Incarnation
-		r.enterInstance(nil)
-		return true
-	}
-	return false
 }
 
 // rewindTip makes the stored round of height the tip if it has hash, and reports that. It never undoes a handover.
@@ -269,6 +250,7 @@ func (r *Replica) truncateChain(stored *chain.Round) bool {
 	r.storedHeight = height
 	r.output.Truncation = &Truncation{Height: height}
 	r.incarnations.found = nil
+	r.syncClient.ForgetMisses()
 	r.bases.dropAbove(height)
 	r.output.Certificates = slices.DeleteFunc(r.output.Certificates, func(base chain.CertifiedHeader) bool { return base.Height > height })
 	return true

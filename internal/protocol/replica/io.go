@@ -8,6 +8,7 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/signing"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -59,8 +60,8 @@ type Config struct {
 	// IsLogLost is true if the log was missing or corrupt. The driver must leave it so until the
 	// first Output with ResetLog, or another restart would take it for intact.
 	IsLogLost bool
-	// CheckpointHeight is the height of the node's checkpoint, or 0. The member never votes at or below it.
-	CheckpointHeight uint64
+	// Checkpoint is the node's, or zero. The member votes at no height up to it, unless a restart supersedes it.
+	Checkpoint signing.Checkpoint
 	// MinJumpRounds, if at least 2, replaces verification.MinJumpRounds, so that short simulations reach a jump.
 	MinJumpRounds uint64
 }
@@ -68,6 +69,11 @@ type Config struct {
 // Output lists effects. The driver performs steps 1 to 4 in order, and stops the node if one of
 // the writes fails.
 type Output struct {
+	// SendsFirst means that no message depends on a write. Step 4 may then come first. Unless ResetLog, Records may then wait for
+	// the next sync, which an own commit starts in the background.
+	SendsFirst bool
+	// ExpectedTranscript, if not nil, is that of a block that this member's vote may decide. Storing it now can save that time in step 2.
+	ExpectedTranscript *chain.Transcript
 	// Committees are stored durably (step 1).
 	Committees []*chain.Committee
 	// PrecedingRecords are appended to the log and synced (step 1). A certificate in Rounds may hold their votes.
@@ -128,8 +134,8 @@ type EventKind string
 
 // The event kinds. Steps occur at both the seal height and the price height, unless stated.
 const (
-	// EventPulse is a quorum of ticks for Round.
-	EventPulse EventKind = "pulse"
+	// EventTickQuorum is a quorum of ticks for Round.
+	EventTickQuorum EventKind = "pulse"
 	// EventEntry is this member's commit or reveal.
 	EventEntry EventKind = "entry"
 	// EventSlowPath means that the height outlasted its grace interval, and the frozen set is announced.

@@ -53,7 +53,7 @@ func TestRepliesAreLimitedByKind(t *testing.T) {
 		"large replies must not use up the limit of small ones")
 }
 
-// A member asks for a round of 421 kB every 2 ms: between rounds, and between a pulse and its sample time.
+// A member asks for a round of 421 kB every 2 ms: between rounds, and between a tick quorum and its sample time.
 func TestSyncRepliesArePacedBySize(t *testing.T) {
 	const window = 200 * time.Millisecond
 	request := []*wire.Message{{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}}}
@@ -90,7 +90,7 @@ func TestReconnectsResetTheLimitOnRepeatedSyncRequestsOnce(t *testing.T) {
 	require.InDelta(t, 421_000, measureRepeatedSyncSize(t, reconnects...)-measureRepeatedSyncSize(t), 10_000)
 }
 
-func TestOffenderCanCatchUp(t *testing.T) {
+func TestExcludedMemberCanCatchUp(t *testing.T) {
 	offense := sim.Fault{At: 2*period - 6*time.Second, Nodes: []int{faultyMember}, Effect: sim.Inject{GetMessages: newForgedCertificate}}
 	require.Positive(t, measureRepeatedSyncSize(t, offense))
 }
@@ -143,11 +143,11 @@ func newForgedCertificate() []*wire.Message {
 		Kind: uint32(chain.Finalize), BlockHash: bytes.Repeat([]byte{1}, 32), Signature: make([]byte, 48), Signers: []byte{0b1111}}}}}
 }
 
-func TestOffenderIsIgnoredUntilTheQuorumNeedsIt(t *testing.T) {
+func TestExcludedMemberIsIgnoredUntilTheQuorumNeedsIt(t *testing.T) {
 	config := newInjectionConfig(faultyMember, -time.Second, newForgedCertificate)
 	config.Faults = append(config.Faults, sim.Fault{At: 7 * period / 2, Nodes: []int{2}, Effect: sim.Crash{}})
 	result := runScenario(t, config)
-	require.Positive(t, result.Events["drop "+wire.DropOffender])
+	require.Positive(t, result.Events["drop "+wire.DropExcludedMember])
 	for _, round := range []uint64{4, 5} {
 		require.True(t, result.FindRound(round).Round.Certificate.Signers.Has(faultyMember))
 		require.Less(t, getPriceAge(result.FindRound(round)), 1100*time.Millisecond)

@@ -28,14 +28,14 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 		r.reportDrop(wire.DropNonMember)
 		return
 	}
-	// Replies with entries are large, and the honest members are a quorum without the offenders, which can catch up by sync.
-	if isEntriesRequest(message) && r.offenders.Has(r.members.Committee.FindMember(key)) {
-		r.reportDrop(wire.DropOffender)
+	// Replies with entries are large, and the honest members are a quorum without the excluded members, which can catch up by sync.
+	if isEntriesRequest(message) && r.excludedMembers.Has(r.members.Committee.FindMember(key)) {
+		r.reportDrop(wire.DropExcludedMember)
 		return
 	}
 
 	// The newest status of every peer is retained.
-	if len(message.GetStatus().GetSubscriptions()) > chain.MaxMembers/8 {
+	if status := message.GetStatus(); max(len(status.GetSubscriptions()), len(status.GetUnawaited())) > chain.MaxMembers/8 {
 		r.reportDrop(wire.DropMalformed)
 		return
 	}
@@ -53,6 +53,10 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 		r.receiveDocument(body.Committee)
 	case *wire.Message_FenceRequest:
 		r.answerFenceRequest(p, body.FenceRequest)
+	case *wire.Message_ClockRequest:
+		r.answerClockRequest(p, body.ClockRequest)
+	case *wire.Message_ClockAnswer:
+		r.receiveClockAnswer(p, body.ClockAnswer)
 	case *wire.Message_Restart:
 		r.receiveRestartMessage(p, body.Restart)
 	case *wire.Message_IncarnationRequest:
@@ -134,7 +138,7 @@ func isForAnySlot(message *wire.Message) bool {
 	}
 }
 
-// buffer keeps an early message, such as a reveal that overtook the seal's finalization.
+// buffer keeps an early message, such as a reveal that precedes the seal's finalization.
 func (r *Replica) buffer(p *peers.Peer, message *wire.Message) {
 	if !p.IsInMesh {
 		r.reportDrop(wire.DropNonMember)
@@ -158,7 +162,8 @@ func (r *Replica) getBufferedSizeLimit() int {
 	const bytesPerCommit = 160
 	committee := r.members.Committee
 	size := maxBufferedCount*chain.ReportSize(len(committee.Pairs)) + bytesPerCommit*len(committee.Members)
-	return min(max(size, minBufferedSize), maxBufferedSize)
+	// The reveals of closed slots precede their price heights.
+	return min(max(size, minBufferedSize), maxBufferedSize) + (r.config.Genesis.WindowSize()-1)*chain.ReportSize(len(committee.Pairs))
 }
 
 // estimateDecodedSize counts the slice headers of entries, which take only two bytes on the wire if empty.
@@ -166,7 +171,7 @@ func estimateDecodedSize(message *wire.Message) int {
 	const sliceHeaderSize = 24
 	block := cmp.Or(message.GetBlock(), message.GetFrozen(), message.GetBlockRequest(), message.GetRelayRequest(),
 		message.GetProposal().GetBlock())
-	return proto.Size(message) + sliceHeaderSize*len(block.GetEntries())
+	return proto.Size(message) + sliceHeaderSize*(len(block.GetEntries())+len(message.GetProposal().GetConflicts()))
 }
 
 // replayAllBuffered delivers the buffered messages that are no longer early, and drops those of finished heights.

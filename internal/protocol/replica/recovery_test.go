@@ -143,7 +143,8 @@ func TestMemberThatLostItsLogMissesOnlyARoundThatIsTicked(t *testing.T) {
 func TestMemberWithARolledBackDiskAdoptsItsOwnVotes(t *testing.T) {
 	config := newLANConfig(4)
 	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
-		return p.SentAt < period+5*time.Second && (p.Class == sim.ClassFinalize || p.Class == sim.ClassFinalization)
+		return p.SentAt < period+5*time.Second &&
+			(p.Class == sim.ClassFinalize || p.Class == sim.ClassFinalization || p.Class == sim.ClassClose)
 	})
 	config.Faults = []sim.Fault{{At: period / 2, Duration: time.Second, Nodes: []int{0},
 		Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassFinalize}, Disk: sim.DiskRolledBack}}}
@@ -164,7 +165,7 @@ func TestFullDiskStopsTheNodeBeforeItSends(t *testing.T) {
 
 func TestCatchUpFinishesDespiteFalseHeightsAndForgedRounds(t *testing.T) {
 	config := sim.NewConfig(13)
-	setByzantine(&config, sim.ListNodes(0, 3), byzantine.LieSync)
+	setByzantine(&config, sim.ListNodes(0, 3), byzantine.ForgeSync)
 	const restartAt = 10*period + period/2
 	config.Faults = []sim.Fault{{At: period / 2, Duration: restartAt - period/2, Nodes: []int{5}, Effect: sim.Crash{Disk: sim.DiskWiped}}}
 	result := runScenario(t, config)
@@ -172,12 +173,12 @@ func TestCatchUpFinishesDespiteFalseHeightsAndForgedRounds(t *testing.T) {
 	require.Less(t, result.FindRound(10).StoredAt[5], restartAt+period/4)
 }
 
-// Between rounds only liars claim a newer round, and they never answer.
+// Between rounds only faulty members claim a newer round, and they never answer.
 func TestFalseHeightsInIdleTimeDoNotDelayAnObserver(t *testing.T) {
 	config := newLANConfig(11)
 	config.Committees[0] = sim.NewCommittee(11, sim.ListNodes(0, 10))
 	config.Rounds = 8
-	setByzantine(&config, sim.ListNodes(0, 3), byzantine.LieSync)
+	setByzantine(&config, sim.ListNodes(0, 3), byzantine.ForgeSync)
 	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool { return p.From < 3 && p.Class == sim.ClassSync })
 	for _, published := range runScenario(t, config).Rounds {
 		require.Contains(t, published.StoredAt, 10)

@@ -17,9 +17,11 @@ func (r *Replica) newStatus() *wire.Message {
 		Tick:          r.pacer.OwnTick(),
 		IsPassive:     r.isPassive(),
 		WallTimeMs:    r.wall.UnixMilli(),
+		PacingDelayMs: uint32(r.pacer.Delay().Milliseconds()),
 		TipRound:      r.tip.Header.Round,
 		Signing:       r.newSigningStatus(),
 		IsRevealLost:  r.isRevealLost(),
+		Unawaited:     r.findUnawaitedMembers(),
 		IsAggregator:  r.roles.IsAggregator,
 		Subscriptions: r.roles.Subscriptions,
 	}
@@ -33,7 +35,7 @@ func (r *Replica) isRevealLost() bool {
 }
 
 // announceStatus broadcasts each tick, with the roles for its round. Pending members tick too, so
-// that their first round pulses on time.
+// that their first round has a tick quorum on time.
 func (r *Replica) announceStatus() {
 	isChanged := r.announced.GetTick() != r.pacer.OwnTick() || r.announced.GetIsPassive() != r.isPassive() ||
 		r.announced.GetIsRevealLost() != r.isRevealLost() || r.hasSigningStatusChanged()
@@ -60,12 +62,33 @@ func (r *Replica) hasSigningStatusChanged() bool {
 
 func (r *Replica) receiveStatus(p *peers.Peer, message *wire.Message) {
 	p.Status = message.GetStatus()
-	oneWayDelay := min(p.MinRoundTrip, p.RoundTrip) / 2
-	p.RecordWallOrigin(time.UnixMilli(p.Status.GetWallTimeMs()).Add(oneWayDelay - r.clock.Now - r.clockOrigin))
+	r.peers.Version++
+	r.recordClockReading(p, p.Status.GetWallTimeMs())
 	// Across incarnations, only a dropped handover is a fork.
 	if message.GetIncarnation() == r.tip.Incarnation || r.tip.Header.IsHandover() {
 		r.syncClient.ProbeFork(r.members, p, message, r.tip.Header)
 	}
+}
+
+// recordClockReading takes in the wall time of a message that has just arrived from p. It withdraws a proof that either clock has outdated.
+func (r *Replica) recordClockReading(p *peers.Peer, wallTimeMs int64) {
+	oneWayDelay := min(p.MinRoundTrip, p.RoundTrip) / 2
+	p.WallOrigin = time.UnixMilli(wallTimeMs).Add(oneWayDelay - r.clock.Now - r.clockOrigin)
+	p.ProvenLag = min(p.ProvenLag, p.GetClaimedLag(&r.clock))
+	r.peers.Claims.ObserveStatus(p)
+}
+
+func (r *Replica) answerClockRequest(p *peers.Peer, requestTimeMs int64) {
+	if r.peers.Admit(p, peers.ReplyClock) {
+		answer := &wire.ClockAnswer{RequestTimeMs: requestTimeMs, WallTimeMs: r.wall.UnixMilli()}
+		r.peers.Send(p, &wire.Message{Body: &wire.Message_ClockAnswer{ClockAnswer: answer}})
+	}
+}
+
+// receiveClockAnswer does not match answer with a request, because a faulty peer could as well misstate its clock.
+func (r *Replica) receiveClockAnswer(p *peers.Peer, answer *wire.ClockAnswer) {
+	p.ProvenLag = time.UnixMilli(answer.GetRequestTimeMs()).Sub(time.UnixMilli(answer.GetWallTimeMs()))
+	r.recordClockReading(p, answer.GetWallTimeMs())
 }
 
 // Status implements Machine.
@@ -141,12 +164,12 @@ func (r *Replica) explainWait() string {
 func (r *Replica) explainRefusal() string {
 	switch r.signing.GetRefusal() {
 	case signing.RefusalCheckpoint:
-		return fmt.Sprintf("the checkpoint has height %d, and no peer has supplied the rounds up to it yet", r.config.CheckpointHeight)
+		return fmt.Sprintf("the checkpoint has height %d, and no peer has supplied the rounds up to it yet", r.config.Checkpoint.Height)
 	case signing.RefusalNoHistory:
 		return fmt.Sprintf("this member lacks rounds before round %d, which has format 1, and cannot build a header "+
 			"until it has fetched them or a round of format 2", r.tip.Header.Round)
 	case signing.RefusalHorizon:
-		if r.pacer.Pulse() < r.tip.MinRound() && r.tip.Header.Round <= r.fence.Horizon() {
+		if r.pacer.TickQuorum() < r.tip.MinRound() && r.tip.Header.Round <= r.fence.Horizon() {
 			return ""
 		}
 		return fmt.Sprintf("this member's clock is behind by over twice max_clock_skew, so it signs no round after %d", r.fence.Horizon())
@@ -162,7 +185,8 @@ func (r *Replica) explainRefusal() string {
 		return fmt.Sprintf("this process is fenced, and signs nothing until the chain has passed round %d or the committee has restarted",
 			max(r.signing.GetFence(r.tip.Committee), r.tip.MinRound()))
 	case signing.RefusalStaleSeal:
-		return fmt.Sprintf("the seal after round %d has no later round, so the committee restarts", r.tip.Header.Round)
+		return fmt.Sprintf("the seal after round %d has no later round or too few usable commits, so the committee restarts",
+			r.tip.Header.Round)
 	default:
 		return ""
 	}
@@ -193,8 +217,7 @@ func (r *Replica) measureClockOffset() time.Duration {
 		if member == r.members.Self {
 			offsets = append(offsets, chain.Weighted[time.Duration]{Weight: r.members.GetWeight(member)})
 		} else if p.IsConnected && p.Status != nil {
-			offset := r.clock.WallOrigin.Sub(p.WallOrigin)
-			offsets = append(offsets, chain.Weighted[time.Duration]{Value: offset, Weight: r.members.GetWeight(member)})
+			offsets = append(offsets, chain.Weighted[time.Duration]{Value: p.GetClaimedLag(&r.clock), Weight: r.members.GetWeight(member)})
 		}
 	}
 	return chain.FindWeightedMedian(offsets)

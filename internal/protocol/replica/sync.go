@@ -27,7 +27,7 @@ func (r *Replica) advanceRejoin() {
 	case r.isBehind():
 		r.rejoinAt = r.clock.Now + maxRejoinRetransmissions*r.members.Timing.Retransmission
 	case r.rejoinAt == 0:
-	case !r.hasPulsed() || r.clock.HasReached(r.rejoinAt) || r.isNeededForQuorum():
+	case !r.hasTickQuorum() || r.clock.HasReached(r.rejoinAt) || r.isNeededForQuorum():
 		r.rejoinAt = 0
 	default:
 		r.clock.ScheduleAt(r.rejoinAt)
@@ -47,15 +47,15 @@ func (r *Replica) advanceSync() {
 		delay = r.members.Timing.Unit
 	}
 
-	// Outsiders matter only to a node whose committee is gone.
-	needsOutsiders := sync.OnceValue(func() bool {
+	// Non-members matter only to a node whose committee is gone.
+	needsNonMembers := sync.OnceValue(func() bool {
 		return !r.isCaughtUp || !r.hasResponsiveQuorum()
 	})
 	if r.loadTipHistory() {
 		r.resumeAfterSync()
 	}
-	r.syncClient.JumpRange = r.getJumpRange()
-	r.syncClient.Advance(r.members, r.tip.Header.Height+heightsPerRound, delay, needsOutsiders)
+	r.syncClient.JumpRange, r.syncClient.FallbackRange = r.getJumpRanges()
+	r.syncClient.Advance(r.members, r.tip.Header.Height+heightsPerRound, delay, needsNonMembers)
 
 	r.syncServer.StoredHeight = r.storedHeight
 	r.syncServer.ObserveTip(&r.tip)
@@ -68,24 +68,25 @@ func (r *Replica) isRoundInProgress() bool {
 	return r.current.signing.HasCommitted() || !r.current.pool.IsSeal()
 }
 
-// hasResponsiveQuorum reports whether members of quorum weight have ticked the round before the pulse.
+// hasResponsiveQuorum reports whether members of quorum weight have ticked the round before the tick quorum.
 func (r *Replica) hasResponsiveQuorum() bool {
-	previousRound := max(r.pacer.Pulse(), 1) - 1
-	committee := r.members.Committee
-	return committee.IsQuorum(committee.SumWeights(r.members.FindResponsive(previousRound)))
+	previousRound := max(r.pacer.TickQuorum(), 1) - 1
+	return r.members.Committee.IsQuorum(r.responsiveToTicks.find(r.members, previousRound).weight)
 }
 
-// getJumpRange is empty unless the History has a history tree, which a gap needs, and the tip is its newest round.
-func (r *Replica) getJumpRange() verification.JumpRange {
+// getJumpRanges returns empty ranges unless the History has a history tree, which a gap needs, and the tip is its newest round.
+func (r *Replica) getJumpRanges() (ordinary, fallback verification.JumpRange) {
 	if _, isProver := r.config.History.(blocksync.Prover); !isProver || r.storedHeight != r.tip.Header.Height {
-		return verification.JumpRange{}
+		return ordinary, fallback
 	}
-	return verification.NewJumpRange(r.storedHeight, r.config.CheckpointHeight, cmp.Or(r.config.MinJumpRounds, verification.MinJumpRounds))
+	checkpointHeight := r.config.Checkpoint.GetHeight(&r.tip)
+	return verification.NewJumpRange(r.storedHeight, checkpointHeight, cmp.Or(r.config.MinJumpRounds, verification.MinJumpRounds)),
+		verification.NewJumpRange(r.storedHeight, checkpointHeight, verification.MinFallbackRounds)
 }
 
 func (r *Replica) getKnownChain() verification.Chain {
 	return verification.Chain{
-		JumpRange:    r.getJumpRange(),
+		JumpRange:    r.syncClient.JumpRange,
 		Tip:          r.tip,
 		Verifier:     r.config.Verifier,
 		GetCommittee: func(hash chain.Hash) *chain.Committee { return r.documents.byHash[hash] },
@@ -103,13 +104,20 @@ func (r *Replica) publishJump(result verification.Result) {
 	if synced.Pending != nil {
 		r.addDocument(synced.Pending)
 	}
-	r.output.Rounds = append(r.output.Rounds, Published{Round: synced.Round, Jump: result.Jump})
-	r.tipRound, r.storedHeight = synced.Round, synced.Round.Header.Height
-	r.tip = chain.NewTip(r.config.Genesis, synced.Round, committee, synced.Next)
+	r.moveTipAcrossGap(result.Jump, committee, synced.Next)
 	r.resumeAfterSync()
 }
 
+// moveTipAcrossGap stores the round of jump, which committee has signed, and which names next.
+func (r *Replica) moveTipAcrossGap(jump *verification.Jump, committee, next *chain.Committee) {
+	r.output.Rounds = append(r.output.Rounds, Published{Round: jump.Round, Jump: jump})
+	r.tipRound, r.storedHeight = jump.Round, jump.Round.Header.Height
+	r.tip = chain.NewTip(r.config.Genesis, jump.Round, committee, next)
+}
+
 func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse) {
+	// An earlier response of this step may have moved the tip.
+	r.syncClient.JumpRange, r.syncClient.FallbackRange = r.getJumpRanges()
 	result := r.syncClient.Receive(r.members, p, response, r.getKnownChain())
 	if result.Jump != nil {
 		r.publishJump(result)

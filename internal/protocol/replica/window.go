@@ -11,6 +11,7 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/pool"
 	"github.com/pico-markets/oracle/internal/protocol/round"
 	"github.com/pico-markets/oracle/internal/protocol/signing"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
 // minSearchDelay bounds height.searchDelay at short periods.
@@ -99,6 +100,7 @@ func (r *Replica) advanceHeight(h *height) *pool.Block {
 	h.exchange.NoteArrivals()
 	if r.isWaitingForParent(h) {
 		if r.isVoting() {
+			h.collector.ObserveReveals()
 			h.exchange.RepairEntries(h.dueAt, r.findAwaitedMembers(h))
 		}
 		return nil
@@ -135,7 +137,7 @@ func (r *Replica) moveWindow(openCount int) {
 func (r *Replica) openSlot() *height {
 	h := r.newHeight(r.tip.SealHeight() + heightsPerRound*uint64(len(r.slots)))
 	r.slots = append(r.slots, &slot{seal: h})
-	r.startHeight(h, r.signing.OpenSlot(r.offenders, h))
+	r.startHeight(h, r.signing.OpenSlot(r.excludedMembers, h))
 	// The log may hold a commit of an earlier process.
 	if h.signing.GetOwnEntry() != nil {
 		h.round = h.pool.GetEntry(r.members.Self).Commit.Round
@@ -149,13 +151,16 @@ func (r *Replica) enterPriceHeight(s *slot, seal *chain.Seal) {
 	h := r.newHeight(parent.number + 1)
 	h.round = seal.Round
 	h.dueAt = parent.revealedAt + r.members.GetRevealTransferTime()
-	h.startAt = h.dueAt
+	// After a closure, missing reveals can be requested only now.
+	h.startAt = max(h.dueAt, r.clock.Now-r.members.Timing.MinGrace)
+	if parent.router.IsDecisionPartlySent() {
+		h.sealDecision = wire.NewCertificateMessage(parent.number, parent.agreement.Decision().Message)
+	}
 	s.price = h
 	r.startHeight(h, r.signing.EnterPriceHeight(parent.signing, h))
 	// The seal's duration counts, and not the own wait: faulty members can make only the other members await their commits.
 	if parent.startAt != 0 && parent.startAt < parent.decidedAt {
-		exclusionGrace := r.exclusions.GetExtraGrace(r.config.Genesis.Deadline(), r.members.Committee, r.members.Others)
-		h.collector.SealWait = min(parent.decidedAt-parent.startAt, exclusionGrace)
+		h.collector.SealWait = parent.decidedAt - parent.startAt
 	}
 }
 
@@ -168,6 +173,7 @@ func (r *Replica) newHeight(number uint64) *height {
 		events:        &r.output.Events,
 		evidence:      &r.evidence,
 		leaderHistory: &r.leaderHistory,
+		getOwnStatus:  func() *wire.Status { return r.announced },
 		enteredAt:     r.clock.Now,
 		searchDelay:   max(r.config.Genesis.Period(), minSearchDelay),
 	}

@@ -1,6 +1,6 @@
 // Package restart holds the rules that let a committee continue after its members may have forgotten their votes:
 // the fence of a started process, the ballots that name a restart's base, and the agreement on that base.
-// It sees no clock. docs/protocol.md has the arguments, and package policy the timing.
+// It sees no clock. docs/internals/protocol.md has the arguments, and package policy the timing.
 package restart
 
 import (

@@ -20,10 +20,34 @@ type Fence struct {
 	saved startState
 }
 
+// TickBound bounds ticks under every committee, because an old disk does not show which one was current.
+// A committee of fewer than MinMemberCount members has a shorter lead, and the bound Round - 1.
+type TickBound struct {
+	Round          uint64
+	MinMemberCount uint32
+}
+
+// getRound returns the bound under committee.
+func (b TickBound) getRound(committee *chain.Committee) uint64 {
+	if uint32(len(committee.Members)) < b.MinMemberCount {
+		return max(b.Round, 1) - 1
+	}
+	return b.Round
+}
+
+// raiseTo returns the higher of b and other, which is the same one under every committee.
+func (b TickBound) raiseTo(other TickBound) TickBound {
+	if other.Round > b.Round || other.Round == b.Round && other.MinMemberCount < b.MinMemberCount {
+		return other
+	}
+	return b
+}
+
 // startState is what the last Start has set, and the answers since then.
 type startState struct {
-	// dueRound bounds the ticks of earlier processes by their own clocks, and startHorizon their echoes too.
-	dueRound, startHorizon uint64
+	// dueRound bounds the ticks of earlier processes by their own clocks, and startHorizon their amplified ticks too.
+	dueRound     TickBound
+	startHorizon uint64
 	// limit is the lowest horizon since Start. It follows the correction of a clock that was far ahead,
 	// which would otherwise fence this process until that time.
 	limit   uint64
@@ -51,9 +75,9 @@ func (f *Fence) Observe(horizon, tick uint64) {
 
 // Start raises the fence to the horizon, and discards all answers. nonce must be unpredictable.
 // dueRound is the newest round that the own clock allows to tick.
-func (f *Fence) Start(nonce, dueRound uint64) {
+func (f *Fence) Start(nonce uint64, dueRound TickBound) {
 	f.startState = startState{
-		dueRound:     max(f.dueRound, dueRound),
+		dueRound:     f.dueRound.raiseTo(dueRound),
 		startHorizon: max(f.startHorizon, f.horizon),
 		limit:        f.horizon,
 		nonce:        nonce,
@@ -79,7 +103,8 @@ func (f *Fence) Nonce() uint64 { return f.nonce }
 
 // NewAnswer answers the request with nonce.
 func (f *Fence) NewAnswer(nonce uint64) *wire.FenceAnswer {
-	return &wire.FenceAnswer{Nonce: nonce, TickBound: max(f.highestTick, f.dueRound), StartHorizon: f.startHorizon}
+	bound := f.dueRound.raiseTo(TickBound{Round: f.highestTick})
+	return &wire.FenceAnswer{Nonce: nonce, TickBound: bound.Round, MinMemberCount: bound.MinMemberCount, StartHorizon: f.startHorizon}
 }
 
 // HasAnswer reports whether peer has answered since the last Start.
@@ -91,7 +116,9 @@ func (f *Fence) ReceiveAnswer(peer chain.MemberKey, answer *wire.FenceAnswer) bo
 	if answer.GetNonce() != f.nonce || f.HasAnswer(peer) {
 		return false
 	}
-	f.answers[peer] = &wire.FenceAnswer{TickBound: answer.GetTickBound(), StartHorizon: answer.GetStartHorizon()}
+	f.answers[peer] = &wire.FenceAnswer{
+		TickBound: answer.GetTickBound(), MinMemberCount: answer.GetMinMemberCount(), StartHorizon: answer.GetStartHorizon(),
+	}
 	clear(f.bounds)
 	return true
 }
@@ -107,16 +134,19 @@ func (f *Fence) LimitLoss(committee *chain.Committee, lostThrough uint64) uint64
 	return min(lostThrough, f.limit, f.getBounds(committee).lostLog)
 }
 
-// getBounds relies on the quorum of ticks or requests that precedes every signature. docs/protocol.md has the arguments.
+// getBounds relies on the quorum of ticks or requests that precedes every signature. docs/internals/protocol.md has the arguments.
 func (f *Fence) getBounds(committee *chain.Committee) quorumBounds {
 	if bounds, isCached := f.bounds[committee.Hash()]; isCached {
 		return bounds
 	}
-	getAnyTick := func(answer *wire.FenceAnswer) uint64 { return max(answer.GetTickBound(), answer.GetStartHorizon()) }
+	getTickBound := func(answer *wire.FenceAnswer) uint64 {
+		return TickBound{answer.GetTickBound(), answer.GetMinMemberCount()}.getRound(committee)
+	}
+	getAnyTick := func(answer *wire.FenceAnswer) uint64 { return max(getTickBound(answer), answer.GetStartHorizon()) }
 	own := f.answers[f.key]
 	bounds := quorumBounds{
 		oldLog: min(
-			f.findQuorumBound(committee, own.GetTickBound(), (*wire.FenceAnswer).GetTickBound),
+			f.findQuorumBound(committee, getTickBound(own), getTickBound),
 			// The other members of a quorum exceed W/3, so one of them has ticked. A fast own clock then costs no round.
 			f.findQuorumBound(committee, 0, getAnyTick),
 		),

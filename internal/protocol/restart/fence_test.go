@@ -16,7 +16,7 @@ var committee = chaintest.NewBuilder(memberCount, 1, 1000).Tip.Committee
 func startFence(dueRound, horizon uint64) *Fence {
 	f := NewFence(getKey(0))
 	f.Observe(horizon, 0)
-	f.Start(nonce, dueRound)
+	f.Start(nonce, TickBound{Round: dueRound})
 	return f
 }
 
@@ -65,7 +65,7 @@ func TestOnlyTheFirstAnswerToTheCurrentNonceCounts(t *testing.T) {
 	require.True(t, f.ReceiveAnswer(getKey(1), &wire.FenceAnswer{Nonce: nonce, TickBound: 30}))
 	require.False(t, f.ReceiveAnswer(getKey(1), &wire.FenceAnswer{Nonce: nonce}))
 
-	f.Start(nonce+1, 20)
+	f.Start(nonce+1, TickBound{Round: 20})
 	require.False(t, f.HasAnswer(getKey(1)))
 }
 
@@ -74,7 +74,7 @@ func TestOwnAnswerNeverDecreases(t *testing.T) {
 	require.EqualValues(t, 20, f.NewAnswer(1).GetTickBound())
 	f.Observe(55, 25)
 	f.Observe(10, 0)
-	f.Start(nonce+1, 0)
+	f.Start(nonce+1, TickBound{Round: 0})
 	require.EqualValues(t, 25, f.NewAnswer(1).GetTickBound())
 	require.EqualValues(t, 50, f.NewAnswer(1).GetStartHorizon())
 }
@@ -92,11 +92,39 @@ func TestRevertedClockStepRestoresTheFenceAndKeepsTheTicks(t *testing.T) {
 	f.receiveAnswers([2]uint64{20, 1}, [2]uint64{20, 1})
 	f.Save()
 	f.Observe(1030, 21)
-	f.Start(nonce+1, 1000)
+	f.Start(nonce+1, TickBound{Round: 1000})
 	require.EqualValues(t, 1030, f.GetRound(committee))
 
 	f.Restore()
 	f.Observe(52, 0)
 	require.EqualValues(t, 20, f.GetRound(committee))
 	require.EqualValues(t, 21, f.NewAnswer(1).GetTickBound())
+}
+
+func TestTickBoundDependsOnTheSizeOfTheCommittee(t *testing.T) {
+	for minMemberCount, expected := range map[uint32]uint64{memberCount: 21, memberCount + 1: 20} {
+		peer := startFence(0, 50)
+		peer.Start(nonce, TickBound{21, minMemberCount})
+		f := startFence(0, 50)
+		for member := 1; member < memberCount; member++ {
+			f.ReceiveAnswer(getKey(member), peer.NewAnswer(nonce))
+		}
+		require.Equal(t, expected, f.GetRound(committee), "MinMemberCount %d", minMemberCount)
+	}
+}
+
+func TestTickBoundNeverFallsUnderAnyCommittee(t *testing.T) {
+	f := startFence(0, 50)
+	requireBound := func(expected TickBound) {
+		t.Helper()
+		require.Equal(t, expected, TickBound{f.NewAnswer(1).GetTickBound(), f.NewAnswer(1).GetMinMemberCount()})
+	}
+	f.Start(nonce, TickBound{21, 500})
+	f.Start(nonce, TickBound{21, 600})
+	f.Start(nonce, TickBound{20, 0})
+	requireBound(TickBound{21, 500})
+	f.Start(nonce, TickBound{21, 400})
+	requireBound(TickBound{21, 400})
+	f.Observe(50, 21)
+	requireBound(TickBound{21, 0})
 }

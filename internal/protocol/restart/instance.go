@@ -73,16 +73,16 @@ func New(config Config) *Instance {
 	scope := config.Tip.Scope()
 	scope.Incarnation = config.Incarnation
 	i.Agreement = consensus.New(consensus.Config{
-		Scope:     scope,
-		Height:    chain.RestartHeight,
-		Committee: committee,
-		Self:      i.self,
-		Signer:    config.Signer,
-		Verifier:  config.Verifier,
-		GetBlock:  i.getBlock,
-		CanVote:   config.CanVote,
-		Effects:   recorder{Effects: config.Effects, instance: i},
-		Offenders: chain.NewBitmap(len(committee.Members)),
+		Scope:           scope,
+		Height:          chain.RestartHeight,
+		Committee:       committee,
+		Self:            i.self,
+		Signer:          config.Signer,
+		Verifier:        config.Verifier,
+		GetBlock:        i.getBlock,
+		CanVote:         config.CanVote,
+		Effects:         recorder{Effects: config.Effects, instance: i},
+		ExcludedMembers: chain.NewBitmap(len(committee.Members)),
 	})
 	return i
 }

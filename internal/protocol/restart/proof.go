@@ -76,7 +76,7 @@ func (c Chain) VerifyDecision(proof *wire.BallotProof) (*Ballot, error) {
 func (c Chain) verifyCertificate(message *wire.Certificate, scope chain.Scope, height uint64, blockHash chain.Hash,
 ) (*chain.Certificate, error) {
 	certificate, _, ok := message.Parse()
-	if !ok || certificate.Kind == chain.Nullify {
+	if !ok || certificate.Kind != chain.Notarize && certificate.Kind != chain.Finalize {
 		return nil, errors.New("the proof has neither a notarization nor a finalization")
 	}
 	return certificate, c.verifyClaim(certificate.Claim(c.Tip.Committee, scope, height, blockHash))
@@ -134,15 +134,23 @@ func (c Chain) linkBase(ballot *Ballot) error {
 	}
 
 	parent := c.GetRound(header.Height - 2)
-	committee := c.Tip.Committee
-	if parent == nil || header.CheckParent(&parent.Header) != nil || header.CommitteeHash != committee.Hash() ||
-		base.CheckResults(committee) != nil {
+	if parent == nil || header.CheckParent(&parent.Header) != nil || !c.VerifyBase(ballot, c.Tip.Committee) {
 		return ErrUnlinked
 	}
-	if c.verifyClaim(header.LinkClaim(c.Tip.Header.NetworkID, committee, &base.Certificate)) == nil {
+	return nil
+}
+
+// VerifyBase reports whether the base of the proven ballot is a round of committee with the results that its header names.
+// If its own certificate is valid too, GetStorableBase keeps that.
+func (c Chain) VerifyBase(ballot *Ballot, committee *chain.Committee) bool {
+	base := ballot.Base
+	if base.Header.CommitteeHash != committee.Hash() || base.CheckResults(committee) != nil {
+		return false
+	}
+	if c.verifyClaim(base.Header.LinkClaim(c.Tip.Header.NetworkID, committee, &base.Certificate)) == nil {
 		ballot.setVerifiedBase(base)
 	}
-	return nil
+	return true
 }
 
 func (b *Ballot) setVerifiedBase(base *chain.Round) {

@@ -228,3 +228,14 @@ func TestClaimWithoutAWholeHashIsMalformed(t *testing.T) {
 	_, ok = ParseClaim(message)
 	require.False(t, ok)
 }
+
+func TestClosureProvesNoBallot(t *testing.T) {
+	f := newFixture(1)
+	for name, ballot := range map[string]*Ballot{
+		"round":   f.newRoundBallot(f.partial, chain.Close, 0),
+		"restart": f.newRestartBallot(chain.Close, f.getTipBallot()),
+	} {
+		_, err := f.verify(ballot.Prove())
+		require.ErrorContains(t, err, "neither a notarization nor a finalization", name)
+	}
+}

@@ -20,7 +20,7 @@ const (
 // Collector decides when to freeze a pool, from this height's entries alone. Closing at the bare
 // quorum would be fastest, but would let a faulty third push the median to the edge of the honest range.
 type Collector struct {
-	// SealWait is how long the seal of this price height may have waited for commits because of exclusions.
+	// SealWait is how long the seal of this price height has taken.
 	SealWait time.Duration
 	// ParentRound is that of the parent of a price height, once it is published.
 	ParentRound uint64
@@ -51,6 +51,14 @@ func (c *Collector) addArrivals() {
 		c.coverage.addReveal(entry.Reveal)
 	}
 	c.addedCount = len(c.pool.Arrivals)
+}
+
+// ObserveReveals replaces FindFreezeReason while a price height waits for its parent, so that Timing.MinGrace runs meanwhile.
+func (c *Collector) ObserveReveals() {
+	c.addArrivals()
+	if c.enoughAt == 0 && c.canFreezeReveals() {
+		c.enoughAt = c.members.Clock.Now
+	}
 }
 
 // GetGraceEnd returns when the entries of all timely members have arrived, if they were due at startAt.

@@ -69,3 +69,22 @@ func TestRevealsWaitForTheCutoffOnlyIfMostPairsDependOnIt(t *testing.T) {
 			elapsed)
 	}
 }
+
+// Member 3 is sealed and silent. The parent is published long after the grace interval.
+func TestRevealsThatArrivedBeforeTheParentAreFrozenAtOnce(t *testing.T) {
+	builder := chaintest.NewBuilder(4, 1, 1000)
+	tip := builder.Tip
+	_, transcript := builder.Extend(chaintest.Options{})
+	for _, earlyCount := range []int{2, 3} {
+		reveals, members := pool.NewRevealPool(tip, transcript.Seal), newMembers(tip)
+		collector, startAt := NewCollector(members, reveals), members.Clock.Now
+		for member, reveal := range transcript.Reveals[:3] {
+			require.NoError(t, reveals.AddMissing([][]byte{reveal.Encode()}))
+			if member < earlyCount {
+				collector.ObserveReveals()
+			}
+		}
+		members.Clock.Now += 2 * members.Timing.Grace
+		require.Equal(t, earlyCount == 3, collector.FindFreezeReason(startAt, 0, reveals.Possible) == FreezeGrace)
+	}
+}

@@ -10,7 +10,7 @@ import (
 const (
 	// ExclusionHeights is how long an exclusion lengthens the commits' grace interval: 120 rounds.
 	ExclusionHeights = 2 * 120
-	// exclusionGrace covers a member whose link adds 600 ms, to the pulse and again to its commit.
+	// exclusionGrace covers a member whose link adds 600 ms, to the tick quorum and again to its commit.
 	exclusionGrace = time.Second
 )
 

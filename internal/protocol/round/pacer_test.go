@@ -43,7 +43,7 @@ func deliverTicks(pacer *Pacer, wall time.Time, round uint64, members ...int) {
 	pacer.Advance(wall, Progress{})
 }
 
-func TestTickIsEchoedOnlyAboveAThird(t *testing.T) {
+func TestTickIsAmplifiedOnlyAboveAThird(t *testing.T) {
 	pacer := newTestPacer()
 	deliverTicks(pacer, getWall(0), 1_000_000, 1, 2)
 	require.Zero(t, pacer.OwnTick())
@@ -53,7 +53,7 @@ func TestTickIsEchoedOnlyAboveAThird(t *testing.T) {
 	require.EqualValues(t, 5, pacer.OwnTick(), "faulty members must not make the tick alternate, which would flood the peers")
 }
 
-func TestImplausibleTickIsNeitherEchoedNorKept(t *testing.T) {
+func TestImplausibleTickIsNeitherAmplifiedNorKept(t *testing.T) {
 	pacer := newTestPacer()
 	deliverTicks(pacer, getWall(0), 1000, 1, 2, 3)
 	require.Zero(t, pacer.OwnTick())
@@ -63,26 +63,26 @@ func TestImplausibleTickIsNeitherEchoedNorKept(t *testing.T) {
 	require.EqualValues(t, 1, pacer.OwnTick())
 }
 
-func TestPulseNeedsMoreThanTwoThirds(t *testing.T) {
+func TestTickQuorumNeedsMoreThanTwoThirds(t *testing.T) {
 	pacer := newTestPacer()
 	deliverTicks(pacer, getWall(1), 1, 1, 2, 3)
-	require.Zero(t, pacer.Pulse())
+	require.Zero(t, pacer.TickQuorum())
 	deliverTicks(pacer, getWall(1), 1, 4)
-	require.EqualValues(t, 1, pacer.Pulse())
+	require.EqualValues(t, 1, pacer.TickQuorum())
 }
 
-func TestFaultyTickCannotPulseARoundOfThePast(t *testing.T) {
+func TestFaultyTickCannotCompleteATickQuorumForAPastRound(t *testing.T) {
 	pacer := newTestPacer()
 	deliverTicks(pacer, getWall(100), 100, 1, 2, 3)
 	deliverTicks(pacer, getWall(100), 2, 4)
-	require.Zero(t, pacer.Pulse())
+	require.Zero(t, pacer.TickQuorum())
 }
 
-func TestRoundOfTheSlowestHonestClockPulsesBehindAnEcho(t *testing.T) {
+func TestRoundOfTheSlowestHonestClockGetsATickQuorumBehindAnAmplifiedTick(t *testing.T) {
 	pacer := newTestPacer()
 	deliverTicks(pacer, getWall(100), 100, 1, 2, 3)
 	deliverTicks(pacer, getWall(100), 70, 4)
-	require.EqualValues(t, 70, pacer.Pulse())
+	require.EqualValues(t, 70, pacer.TickQuorum())
 }
 
 func TestMemberTicksTheRoundOfItsClockOnceItIsReady(t *testing.T) {
@@ -95,7 +95,7 @@ func TestMemberTicksTheRoundOfItsClockOnceItIsReady(t *testing.T) {
 	require.EqualValues(t, 5, pacer.OwnTick(), "rounds 3 and 4 must leave no backlog")
 }
 
-func TestOldPulseIsNotSampledAtOnceAfterAnEarlierEcho(t *testing.T) {
+func TestOldTickQuorumIsNotSampledAtOnceAfterAnEarlierAmplification(t *testing.T) {
 	pacer := newTestPacer()
 	clock, timing := pacer.members.Clock, pacer.members.Timing
 	wall := getWall(1).Add(testPeriod * 7 / 10)
@@ -105,7 +105,7 @@ func TestOldPulseIsNotSampledAtOnceAfterAnEarlierEcho(t *testing.T) {
 	require.Equal(t, clock.Now+timing.Lead-timing.Unit/2, pacer.GetSampleTime(wall))
 }
 
-func TestSampleTimeIsClampedToTheLeadAfterTheEcho(t *testing.T) {
+func TestSampleTimeIsClampedToTheLeadAfterTheAmplification(t *testing.T) {
 	pacer := newTestPacer()
 	deliverTicks(pacer, getWall(1), 1, 1, 2, 3, 4)
 	now, lead := pacer.members.Clock.Now, pacer.members.Timing.Lead
@@ -114,15 +114,15 @@ func TestSampleTimeIsClampedToTheLeadAfterTheEcho(t *testing.T) {
 	require.Equal(t, now+lead, pacer.GetSampleTime(getWall(-9)))
 }
 
-func TestPulseExpiresAfterAPeriodWithoutTheOwnCommit(t *testing.T) {
+func TestTickQuorumExpiresAfterAPeriodWithoutTheOwnCommit(t *testing.T) {
 	pacer := newTestPacer()
 	deliverTicks(pacer, getWall(2), 2, 1, 2, 3, 4)
-	require.True(t, pacer.HasPulsed(Progress{ParentRound: 1}))
+	require.True(t, pacer.HasTickQuorum(Progress{ParentRound: 1}))
 
 	pacer.members.Clock.Now += testPeriod
-	require.False(t, pacer.HasPulsed(Progress{ParentRound: 1}))
-	require.True(t, pacer.HasPulsed(Progress{ParentRound: 1, HasCommitted: true}))
-	require.True(t, pacer.HasPulsed(Progress{ParentRound: 1, CommitRound: 2}), "the quorum may need this member's commit")
+	require.False(t, pacer.HasTickQuorum(Progress{ParentRound: 1}))
+	require.True(t, pacer.HasTickQuorum(Progress{ParentRound: 1, HasCommitted: true}))
+	require.True(t, pacer.HasTickQuorum(Progress{ParentRound: 1, CommitRound: 2}), "the quorum may need this member's commit")
 	pacer.Advance(getWall(3), Progress{ParentRound: 1})
 	require.EqualValues(t, 3, pacer.OwnTick())
 }
@@ -182,19 +182,19 @@ func TestRoundAfterTheNextIsTickedOnlyByTheClocksOfAQuorum(t *testing.T) {
 }
 
 // A node that catches up counts the ticks of committees that have retired, whose keys may have leaked.
-func TestPulseOfARetiredCommitteeEndsWithItsTerm(t *testing.T) {
+func TestTickQuorumOfARetiredCommitteeEndsWithItsTerm(t *testing.T) {
 	pacer := newTestPacer()
 	deliverTicks(pacer, getWall(100), 1_000_000, 1, 2, 3, 4, 5)
-	require.EqualValues(t, 1_000_000, pacer.Pulse())
+	require.EqualValues(t, 1_000_000, pacer.TickQuorum())
 
 	pacer.SetMembers(newTestPacer().members, 99)
 	deliverTicks(pacer, getWall(100), 100, 1, 2, 3, 4)
-	require.EqualValues(t, 100, pacer.Pulse())
+	require.EqualValues(t, 100, pacer.TickQuorum())
 	require.EqualValues(t, 100, pacer.OwnTick())
 }
 
-// A member that has just restarted sees the pulse of round 4 late, while it has expired at the others.
-func TestPulseFromAnOutageExpiresWithTheParentIfItsRoundIsSkipped(t *testing.T) {
+// A member that has just restarted sees the tick quorum of round 4 late, while it has expired at the others.
+func TestTickQuorumFromAnOutageExpiresWithTheParentIfItsRoundIsSkipped(t *testing.T) {
 	for publishedAfter, isUsable := range map[time.Duration]bool{testPeriod * 3 / 10: true, testPeriod * 12 / 10: false} {
 		pacer := newTestPacer()
 		wall := getWall(4).Add(publishedAfter)
@@ -203,43 +203,14 @@ func TestPulseFromAnOutageExpiresWithTheParentIfItsRoundIsSkipped(t *testing.T) 
 			peer.IsConnected = true
 		}
 		pacer.Advance(wall, Progress{IsSealed: true})
-		require.EqualValues(t, 4, pacer.Pulse())
+		require.EqualValues(t, 4, pacer.TickQuorum())
 
 		progress := Progress{ParentRound: 1}
 		pacer.Advance(wall, progress)
-		require.Equal(t, isUsable, pacer.HasPulsed(progress), "%v after the sample time", publishedAfter)
+		require.Equal(t, isUsable, pacer.HasTickQuorum(progress), "%v after the sample time", publishedAfter)
 		progress.CommitRound = 4
-		require.True(t, pacer.HasPulsed(progress), "the quorum may need this member's commit")
+		require.True(t, pacer.HasTickQuorum(progress), "the quorum may need this member's commit")
 	}
-}
-
-// A suspended host stops its monotonic clock, which looks like a step of the own wall clock until later statuses arrive.
-func TestOwnClockStepCountsAsElapsedTimeUntilTheNextCommit(t *testing.T) {
-	pacer := newTestPacer()
-	clock := pacer.members.Clock
-	clock.WallOrigin = getWall(0)
-	for _, peer := range pacer.members.Peers {
-		peer.RecordWallOrigin(clock.WallOrigin)
-	}
-	deliverTicks(pacer, getWall(1), 1, 1, 2, 3, 4, 5)
-	clock.WallOrigin = getWall(100)
-	require.True(t, pacer.IsPastDeadline(1, getWall(101)))
-	pacer.RestartClockReadings()
-	require.False(t, pacer.IsPastDeadline(2, getWall(102)))
-}
-
-// The peers' clocks were once far ahead. Their later statuses look 100 periods slow, although the own clock is correct.
-func TestDelayedStatusesHideNoLatenessAfterCorrectedClocks(t *testing.T) {
-	pacer := newTestPacer()
-	pacer.members.Clock.WallOrigin = getWall(100)
-	deliverTicks(pacer, getWall(101), 101, 1, 2, 3, 4, 5)
-	for _, origin := range []time.Time{getWall(200), getWall(0), getWall(0), getWall(0)} {
-		for _, peer := range pacer.members.Peers {
-			peer.RecordWallOrigin(origin)
-		}
-		pacer.RestartClockReadings()
-	}
-	require.True(t, pacer.IsPastDeadline(101, getWall(150)))
 }
 
 func TestLateRoundIsTickedWhileItCanMeetItsDeadline(t *testing.T) {
@@ -247,5 +218,126 @@ func TestLateRoundIsTickedWhileItCanMeetItsDeadline(t *testing.T) {
 		pacer := newPacerWithPeriod(time.Second)
 		pacer.Advance(time.UnixMilli(pacer.genesis.SampleTimeMs(5)).Add(lateness), Progress{ParentRound: 4})
 		require.Equal(t, expectedTick, pacer.OwnTick(), "%v late", lateness)
+	}
+}
+
+// showLag gives members a status whose clock is lag behind, and a proof of provenLag.
+func showLag(pacer *Pacer, lag, provenLag time.Duration, members ...int) {
+	for _, member := range members {
+		peer := pacer.members.Peers[member]
+		peer.IsConnected, peer.IsInMesh, peer.Status = true, true, &wire.Status{}
+		peer.WallOrigin, peer.ProvenLag = pacer.members.Clock.WallOrigin.Add(-lag), provenLag
+		pacer.members.Claims.ObserveStatus(peer)
+	}
+}
+
+func TestOnlyProvenLagsOfAThirdExtendTheTimeToSample(t *testing.T) {
+	const lag = 100 * testPeriod
+	for name, test := range map[string]struct {
+		claimedLag, provenLag time.Duration
+		members               []int
+		isPastDeadline        bool
+	}{
+		"proofs of a third":                   {lag, lag, []int{1, 2}, false},
+		"proofs of less":                      {lag, lag, []int{1}, true},
+		"delayed statuses, or suspended host": {lag, 0, []int{1, 2, 3, 4, 5}, true},
+		"clocks that have since advanced":     {0, lag, []int{1, 2, 3, 4, 5}, true},
+	} {
+		pacer := newTestPacer()
+		showLag(pacer, test.claimedLag, test.provenLag, test.members...)
+		require.Equal(t, test.isPastDeadline, pacer.IsPastDeadline(1, getWall(101)), name)
+		require.True(t, pacer.IsPastDeadline(1, getWall(102)), name)
+	}
+}
+
+func TestDelayedStatusRevivesNoProofFromBeforeACorrectionOfTheOwnClock(t *testing.T) {
+	const lag = 100 * testPeriod
+	pacer := newTestPacer()
+	showLag(pacer, lag, lag, 1, 2)
+	clock := pacer.members.Clock
+	clock.WallOrigin = clock.WallOrigin.Add(-lag)
+	pacer.Advance(getWall(0), Progress{})
+	for _, peer := range pacer.members.Peers[1:3] {
+		peer.WallOrigin = clock.WallOrigin.Add(-lag)
+	}
+	require.True(t, pacer.IsPastDeadline(1, getWall(101)))
+}
+
+func TestPacingDelayOfAThirdExtendsTheTimeToSample(t *testing.T) {
+	pacer := newTestPacer()
+	showLag(pacer, 0, 0, 1, 2)
+	pacer.members.Peers[1].Status.PacingDelayMs = uint32(testPeriod.Milliseconds())
+	require.True(t, pacer.IsPastDeadline(1, getWall(2)))
+	pacer.members.Peers[2].Status.PacingDelayMs = uint32(testPeriod.Milliseconds())
+	require.False(t, pacer.IsPastDeadline(1, getWall(2)))
+}
+
+func TestProofIsRequestedOnceASecondAndOnlyForAnUnprovenLag(t *testing.T) {
+	pacer := newTestPacer()
+	showLag(pacer, 900*time.Millisecond, 0, 1)
+	showLag(pacer, time.Minute, time.Minute, 2)
+	showLag(pacer, time.Minute, 0, 3)
+	countRequests := func(elapsed time.Duration) int {
+		pacer.members.Clock.Now += elapsed
+		pacer.Advance(getWall(0), Progress{})
+		return len(pacer.members.TakeMessages())
+	}
+	require.Equal(t, []int{1, 0, 1}, []int{countRequests(0), countRequests(999 * time.Millisecond), countRequests(time.Millisecond)})
+}
+
+func TestLateTickQuorumDelaysTheTicksOnlyAsFarAsASlowClockIsProven(t *testing.T) {
+	const lateness = 4 * testPeriod
+	for _, provenLag := range []time.Duration{0, testPeriod, time.Hour} {
+		pacer := newTestPacer()
+		showLag(pacer, provenLag, provenLag, 1, 2)
+		pacer.Advance(getWall(1).Add(lateness), Progress{CommitRound: 1})
+		delay := min(provenLag, lateness-pacer.members.Timing.Unit)
+		require.Equal(t, delay, pacer.Delay())
+
+		showLag(pacer, 0, 0, 1, 2)
+		pacer.Advance(getWall(2).Add(lateness), Progress{ParentRound: 1, CommitRound: 2, IsOverlapping: true})
+		require.Equal(t, max(delay-testPeriod/slewRoundCount, 0), pacer.Delay(), "the delay outlasts the proofs")
+		pacer.Advance(getWall(8), Progress{ParentRound: 9})
+		require.Zero(t, pacer.Delay(), "the chain has passed the delayed clock")
+	}
+}
+
+func TestHandoverDiscardsAnAmplifiedTick(t *testing.T) {
+	pacer := newTestPacer()
+	deliverTicks(pacer, getWall(0), 5, 1, 2, 3)
+	require.EqualValues(t, 5, pacer.OwnTick())
+	pacer.SetMembers(newTestPacer().members, 4)
+	pacer.Advance(getWall(0), Progress{ParentRound: 4})
+	require.EqualValues(t, 4, pacer.OwnTick())
+}
+
+func TestTickCountsOnlyUnderItsOwnCommittee(t *testing.T) {
+	for tagOffset, expectedTick := range []uint64{5, 0} {
+		pacer := newTestPacer()
+		signing := &wire.SigningStatus{CommitteeTag: pacer.members.CommitteeTag + uint64(tagOffset)}
+		for _, peer := range pacer.members.Peers[1:] {
+			peer.IsConnected, peer.Status = true, &wire.Status{Tick: 5, Signing: signing}
+		}
+		pacer.Advance(getWall(0), Progress{})
+		require.Equal(t, expectedTick, pacer.OwnTick())
+	}
+}
+
+// The pacer's own committee has 6 members, like that of a disk from before a handover.
+func TestClockRoundCoversTheLeadOfEveryCommittee(t *testing.T) {
+	for _, period := range []time.Duration{100 * time.Millisecond, time.Second, 30 * time.Second} {
+		pacer := newPacerWithPeriod(period)
+		for elapsed := time.Duration(0); elapsed < 2*period; elapsed += period / 997 {
+			wall := time.UnixMilli(pacer.genesis.SampleTimeMs(7)).Add(elapsed)
+			round, minMemberCount := pacer.GetClockRound(wall)
+			for _, memberCount := range []int{1, 6, 300, 301, 330, 1000, chain.MaxMembers} {
+				bound := round
+				if uint32(memberCount) < minMemberCount {
+					bound--
+				}
+				expected := pacer.getRoundAt(wall.Add(timer.GetLead(period, memberCount)))
+				require.Equal(t, expected, bound, "%d members at %v", memberCount, wall)
+			}
+		}
 	}
 }

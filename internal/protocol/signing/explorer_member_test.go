@@ -110,7 +110,7 @@ type member struct {
 func (i *interruption) startMember(disk []*wire.Record, fence uint64) *member {
 	config := Config{Signer: i.keys, Verifier: i.keys, GetRound: i.getRound, Records: disk, Fence: restart.NewFence(i.keys.key)}
 	config.Fence.Observe(fence, 0)
-	config.Fence.Start(nonce, fence)
+	config.Fence.Start(nonce, restart.TickBound{Round: fence})
 	config.Fence.Observe(horizon, 0)
 	m := &member{interruption: i, state: NewState(config, i.tip), disk: disk}
 	m.height = enterSealHeight(m.state, i.tip, nil, m)

@@ -23,7 +23,7 @@ const (
 	RefusalRestart
 	RefusalLostLog
 	RefusalFence
-	// RefusalStaleSeal means that the slot has sealed a round that its parent has passed.
+	// RefusalStaleSeal means that the slot has sealed a round that its parent has passed, or that closed sets may allow no seal.
 	RefusalStaleSeal
 )
 
@@ -41,9 +41,9 @@ func (s *State) GetRefusal() Refusal {
 		return RefusalRestart
 	case s.GetLostThrough() != 0:
 		return RefusalLostLog
-	case s.log.isClosed || s.stamp <= s.config.Fence.GetRound(s.tip.Committee):
+	case s.log.isClosed || s.stamp <= max(s.config.Fence.GetRound(s.tip.Committee), s.log.inheritedReservation):
 		return RefusalFence
-	case s.hasStaleSeal():
+	case s.hasStaleSeal() || s.hasBlockedSeal():
 		return RefusalStaleSeal
 	case !s.tip.HasHistory():
 		return RefusalNoHistory
@@ -58,11 +58,13 @@ func (s *State) GetRefusal() Refusal {
 // getFirstHeight returns the lowest height in progress.
 func (s *State) getFirstHeight() *Height { return cmp.Or(s.slots[0].price, s.slots[0]) }
 
-func (s *State) isBelowCheckpoint() bool { return s.tip.Header.Height < s.config.CheckpointHeight }
+func (s *State) isBelowCheckpoint() bool {
+	return s.tip.Header.Height < s.config.Checkpoint.GetHeight(&s.tip)
+}
 
 // GetFence returns the highest stamp at which this process signs nothing in the instances of committee.
 func (s *State) GetFence(committee *chain.Committee) uint64 {
-	return max(s.config.Fence.GetRound(committee), s.config.Fence.LimitLoss(committee, s.log.lostThrough))
+	return max(s.config.Fence.GetRound(committee), s.log.inheritedReservation, s.config.Fence.LimitLoss(committee, s.log.lostThrough))
 }
 
 // GetLostThrough returns the highest stamp of a signature that a lost log may have held, or 0 once a decision has passed it.
@@ -72,6 +74,9 @@ func (s *State) GetLostThrough() uint64 {
 	}
 	return 0
 }
+
+// GetLossLimit returns the highest stamp of a signature that a lost log may have held under any committee, or 0.
+func (s *State) GetLossLimit() uint64 { return min(s.log.lostThrough, s.config.Fence.Limit()) }
 
 func (s *State) markLogLost() {
 	s.isLossRecent = true

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/restart"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
@@ -62,7 +63,7 @@ func TestNothingIsSignedBeyondTheHorizon(t *testing.T) {
 }
 
 func TestNothingIsSignedBelowTheCheckpointOrWithoutHistory(t *testing.T) {
-	f := startConfiguredNode(0, Config{CheckpointHeight: 2}).finishHandshake()
+	f := startConfiguredNode(0, Config{Checkpoint: Checkpoint{Height: 2}}).finishHandshake()
 	require.Equal(t, RefusalCheckpoint, f.state.GetRefusal())
 	require.Zero(t, f.state.GetMinRestart())
 	f.storeRound(f.round)
@@ -103,7 +104,7 @@ func TestLossStaysInTheLogUntilTheChainHasPassedItsHorizon(t *testing.T) {
 func TestClockStepDatesALossAgainUntilTheNextVote(t *testing.T) {
 	stepClock := func(f *fixture) uint64 {
 		f.fence.Observe(100, 0)
-		f.fence.Start(nonce+1, 99)
+		f.fence.Start(nonce+1, restart.TickBound{Round: 99})
 		f.state.ObserveFenceStart()
 		f.syncLog()
 		return findStart(f.disk).GetStart().GetLostThrough()
@@ -124,8 +125,11 @@ func TestMemberThatHasLostAStoredRoundWaitsForIt(t *testing.T) {
 	require.Equal(t, RefusalBehindLog, f.state.GetRefusal())
 	require.True(t, f.state.NeedsDataLossAcceptance())
 	f.certify(chain.Notarize, chain.Hash{1})
+	f.syncLog()
 	f.storeRound(f.round)
-	require.Equal(t, NoRefusal, f.state.GetRefusal())
+	require.True(t, f.state.TakeWrites().IsBinding)
+	require.Equal(t, RefusalFence, f.state.GetRefusal(), "the commit has reserved round 2")
+	require.False(t, f.state.NeedsDataLossAcceptance())
 	require.True(t, f.HasCommitted())
 	require.Empty(t, f.state.log.deferred, "the certificate of the lost round is not logged")
 }
@@ -151,4 +155,11 @@ func TestLossThatAVoteHasEndedDoesNotReturnWithTheNextStart(t *testing.T) {
 	f.storeRoundOfNumber(2)
 	f.syncLog()
 	require.Zero(t, findStart(f.disk).GetStart().GetLostThrough())
+}
+
+func TestRestartThatSupersedesTheCheckpointEndsItsRefusal(t *testing.T) {
+	for isSuperseded, expected := range map[bool]Refusal{false: RefusalCheckpoint, true: NoRefusal} {
+		checkpoint := Checkpoint{Height: 2, IsSupersededBy: func(uint64, chain.Hash) bool { return isSuperseded }}
+		require.Equal(t, expected, startConfiguredNode(0, Config{Checkpoint: checkpoint}).finishHandshake().state.GetRefusal())
+	}
 }

@@ -31,6 +31,8 @@ type fixture struct {
 
 	stored map[uint64]*chain.Round
 	disk   []*wire.Record
+	// bindingWriteCount counts the writes of syncLog that a message would have waited for.
+	bindingWriteCount int
 	// sentVotes were on disk when they were sent. unsyncedVoteCount counts the others.
 	sentVotes         []*wire.Vote
 	unsyncedVoteCount int
@@ -49,7 +51,7 @@ func startConfiguredNode(id int, config Config) *fixture {
 
 	f.fence = restart.NewFence(getKey(id))
 	f.fence.Observe(horizon, 0)
-	f.fence.Start(nonce, 0)
+	f.fence.Start(nonce, restart.TickBound{Round: 0})
 	config.Signer, config.Verifier, config.Fence = chaintest.NewKey(id), chain.StandardVerifier{}, f.fence
 	config.ReadRandom = func(destination []byte) { rand.Read(destination) }
 	f.stored = map[uint64]*chain.Round{0: {Header: *tip.Header}}
@@ -87,6 +89,9 @@ func getKey(id int) chain.MemberKey { return chaintest.NewKey(id).PublicKey() }
 
 func (f *fixture) syncLog() {
 	writes := f.state.TakeWrites()
+	if writes.IsBinding {
+		f.bindingWriteCount++
+	}
 	if writes.IsReplacement {
 		f.disk = nil
 	}

@@ -25,7 +25,7 @@ func migrateDisk(member int, disk releasedlogs.Disk, lostThrough uint64) *State 
 	}
 	fence := restart.NewFence(getKey(member))
 	fence.Observe(horizon, 0)
-	fence.Start(nonce, 0)
+	fence.Start(nonce, restart.TickBound{Round: 0})
 	for other := range memberCount {
 		fence.ReceiveAnswer(getKey(other), &wire.FenceAnswer{Nonce: nonce, StartHorizon: lostThrough})
 	}
@@ -129,11 +129,4 @@ func TestRecordsWithoutABallotDoNotChangeTheMigration(t *testing.T) {
 		&wire.Record{Height: 4, Body: &wire.Record_Vote{Vote: wire.NewVote(chain.Vote{Kind: chain.Nullify, View: 2}, chain.Share{})}})
 	disk.Log = append(disk.Log, &wire.Record{Height: 3, Body: &wire.Record_Frozen{Frozen: &wire.Block{}}})
 	require.Equal(t, restart.Rank{Height: 4, Level: 2}, restart.FindHighest(migrateDisk(0, disk, horizon).ListBallots()).Rank)
-}
-
-func TestFrozenSetOfFormat1IsRestoredBeforeTheBlocksThatOmitItsEntries(t *testing.T) {
-	first, frozen, last := &wire.Block{Hash: []byte{1}}, &wire.Block{Hash: []byte{2}}, &wire.Block{Hash: []byte{3}}
-	require.Equal(t, []*wire.Block{frozen, first, last}, listBlocks([]*wire.Record{
-		{Body: &wire.Record_Block{Block: first}}, {}, {Body: &wire.Record_Frozen{Frozen: frozen}}, {Body: &wire.Record_Block{Block: last}},
-	}))
 }

@@ -1,7 +1,6 @@
 package signing
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
@@ -10,7 +9,7 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// Effects receives what a height signs and learns. The caller syncs State.TakeWrites before it sends any message.
+// Effects receives what a height signs and learns. The caller syncs binding State.TakeWrites before it sends any message.
 type Effects interface {
 	// SendVote gets an own vote, whose record is among the writes.
 	SendVote(vote *wire.Vote)
@@ -28,10 +27,10 @@ type Height struct {
 	Pool      *pool.Pool
 	Agreement *consensus.Instance
 
-	state     *State
-	tip       chain.Tip
-	number    uint64
-	offenders chain.Bitmap
+	state           *State
+	tip             chain.Tip
+	number          uint64
+	excludedMembers chain.Bitmap
 	// self is this node's member index, or -1.
 	self int
 
@@ -52,27 +51,28 @@ type Height struct {
 	finalized *consensus.Certificate
 }
 
-func (s *State) newHeight(tip chain.Tip, number uint64, entries *pool.Pool, offenders chain.Bitmap, effects Effects) *Height {
+func (s *State) newHeight(tip chain.Tip, number uint64, entries *pool.Pool, excludedMembers chain.Bitmap, effects Effects) *Height {
 	h := &Height{
-		Pool:         entries,
-		state:        s,
-		tip:          tip,
-		number:       number,
-		offenders:    offenders,
-		self:         s.self,
-		loggedBlocks: map[chain.Hash]bool{},
+		Pool:            entries,
+		state:           s,
+		tip:             tip,
+		number:          number,
+		excludedMembers: excludedMembers,
+		self:            s.self,
+		loggedBlocks:    map[chain.Hash]bool{},
 	}
 	h.Agreement = consensus.New(consensus.Config{
-		Scope:     s.tip.Scope(),
-		Height:    number,
-		Committee: s.tip.Committee,
-		Self:      h.self,
-		Signer:    s.config.Signer,
-		Verifier:  s.config.Verifier,
-		GetBlock:  entries.GetBlock,
-		CanVote:   h.canSign,
-		Effects:   recorder{Effects: effects, height: h},
-		Offenders: offenders,
+		Scope:           s.tip.Scope(),
+		Height:          number,
+		Committee:       s.tip.Committee,
+		Self:            h.self,
+		Signer:          s.config.Signer,
+		Verifier:        s.config.Verifier,
+		GetBlock:        entries.GetBlock,
+		GetWaived:       entries.GetWaived,
+		CanVote:         h.canSign,
+		Effects:         recorder{Effects: effects, height: h},
+		ExcludedMembers: excludedMembers,
 	})
 	return h
 }
@@ -88,6 +88,20 @@ func (h *Height) canSign() bool {
 // getMinRound returns the round of this open seal height if no gap follows the tip.
 func (h *Height) getMinRound() uint64 {
 	return h.state.tip.MinRound() + (h.number-h.state.tip.SealHeight())/2
+}
+
+// Reserve fences later processes out of the slot of this seal height, if this one may sign there. Its commit and votes
+// then need no sync. Each of them implies the call, so an earlier one only takes that sync off the path of the price.
+func (h *Height) Reserve() {
+	if h.Pool.IsSeal() && h.canSign() {
+		h.state.log.reserveRound(h.getMinRound())
+	}
+}
+
+// appendRecord logs something that this member signs or promises at this height. It requires canSign.
+func (h *Height) appendRecord(record *wire.Record) {
+	h.Reserve()
+	h.state.log.appendRecord(record)
 }
 
 // HasCommitted reports whether this member has signed a commit at this height, also before a restart.
@@ -121,7 +135,7 @@ func (h *Height) Commit(round uint64, report chain.Reveal) bool {
 
 func (h *Height) logCommit(commit *wire.OwnCommit) {
 	h.ownCommit, h.state.hasSigned = commit, true
-	h.state.log.appendRecord(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: commit}})
+	h.appendRecord(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: commit}})
 	h.addOwnEntry(commit.GetCommit())
 }
 
@@ -136,7 +150,7 @@ func (h *Height) Freeze(members chain.Bitmap) bool {
 	}
 
 	frozen := block.Describe(func(*pool.Entry) bool { return true })
-	h.state.log.appendRecord(&wire.Record{Height: h.number, Body: &wire.Record_Frozen{Frozen: frozen}})
+	h.appendRecord(&wire.Record{Height: h.number, Body: &wire.Record_Frozen{Frozen: frozen}})
 	h.loggedBlocks[block.Hash] = true
 	h.Agreement.Freeze(block)
 	return true
@@ -149,33 +163,6 @@ func (h *Height) GetDecidedBlock() *pool.Block {
 		return nil
 	}
 	return h.Pool.GetBlock(decision.BlockHash)
-}
-
-// GetReveal is the only way in which a report leaves this package, other than the log. It returns nil until this seal and all
-// earlier ones are final, which fixes every commit that could copy it, and nil if the seal is known to omit the own commit.
-func (h *Height) GetReveal() []byte {
-	if !h.AreSealsFinal() {
-		return nil
-	}
-
-	// Waiting for a seal that is not held would let an equivocator make the reveal too late to count.
-	sealBlock := h.GetDecidedBlock()
-	if sealBlock != nil && !h.isOwnCommitSealed(sealBlock) {
-		return nil
-	}
-	return h.ownCommit.GetReveal()
-}
-
-// AreSealsFinal reports whether this open seal height and all earlier ones are decided.
-func (h *Height) AreSealsFinal() bool {
-	index := slices.Index(h.state.slots, h)
-	return index >= 0 && !slices.ContainsFunc(h.state.slots[:index+1], func(seal *Height) bool { return seal.Agreement.Decision() == nil })
-}
-
-func (h *Height) isOwnCommitSealed(sealBlock *pool.Block) bool {
-	return slices.ContainsFunc(sealBlock.Entries, func(entry *pool.Entry) bool {
-		return bytes.Equal(entry.Encoded, h.ownCommit.GetCommit()) && entry.Commit.Round == sealBlock.Seal.Round
-	})
 }
 
 func (h *Height) addOwnEntry(encoded []byte) {

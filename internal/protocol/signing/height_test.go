@@ -62,8 +62,9 @@ func TestSealFreezesOnceAndOnlyWithAQuorum(t *testing.T) {
 	require.True(t, f.Freeze(f.Pool.Members))
 	frozenHash := f.Agreement.Frozen().Hash
 
-	for _, f := range []*fixture{f, f.restart()} {
-		require.True(t, f.commitReport(1))
+	restarted := f.restart()
+	require.True(t, f.commitReport(1))
+	for _, f := range []*fixture{f, restarted} {
 		require.False(t, f.Freeze(f.Pool.Members))
 		require.Equal(t, frozenHash, f.Agreement.Frozen().Hash)
 	}

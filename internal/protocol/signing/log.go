@@ -20,6 +20,8 @@ type promises struct {
 	// restartCommitteeHash names the committee of enteredRestart and of the logged ballot.
 	restartCommitteeHash chain.Hash
 	lostThrough          uint64
+	// reservedRound is the highest stamp at which this member may have signed without a sync.
+	reservedRound uint64
 }
 
 // log is this process's view of the write-ahead log, which holds the promises and the slots in progress.
@@ -27,13 +29,17 @@ type log struct {
 	promises
 	// ballot is the highest one that this member has voted for in a restart, or in format 1. It may be nil.
 	ballot *wire.BallotProof
-	// records are those of the instance, as far as they are synced by the end of this step.
+	// inheritedReservation is the reservedRound of earlier processes.
+	inheritedReservation uint64
+	// records are those of the instance, as far as they are written by the end of this step.
 	records []*wire.Record
-	// deferred records justify no message that was sent yet, and wait for the next sync.
+	// deferred records justify no message that was sent yet, and wait for the next write.
 	deferred []*wire.Record
-	// unwritten records are synced before this step's messages are sent. With isReplaced, the whole log is.
+	// unwritten records are written in this step. With isReplaced, the whole log is.
 	unwritten  []*wire.Record
 	isReplaced bool
+	// isBinding means that a message of this step depends on a write that reservedRound does not cover.
+	isBinding bool
 	// isScopeUnwritten means that the records on disk have another incarnation or committee, or are none.
 	isScopeUnwritten bool
 	// preceding records were dropped before they were written.
@@ -61,6 +67,7 @@ func (l *log) load(records []*wire.Record) {
 	l.height, l.stamp, l.incarnation = startRecord.GetHeight(), start.GetStamp(), start.GetIncarnation()
 	l.isClosed, l.restartDecision = start.GetIsClosed(), start.GetRestartDecision()
 	l.enteredRestart, l.lostThrough = start.GetEnteredRestart(), start.GetLostThrough()
+	l.reservedRound, l.inheritedReservation = start.GetReservedRound(), start.GetReservedRound()
 	copy(l.parentHash[:], start.GetParentHash())
 	copy(l.restartCommitteeHash[:], start.GetRestartCommitteeHash())
 
@@ -81,6 +88,7 @@ func (p promises) newStartRecord() *wire.Record {
 		PublicKey: p.publicKey[:], ParentHash: p.parentHash[:], Stamp: p.stamp, Incarnation: p.incarnation,
 		IsClosed: p.isClosed, RestartDecision: p.restartDecision,
 		EnteredRestart: p.enteredRestart, RestartCommitteeHash: p.restartCommitteeHash[:], LostThrough: p.lostThrough,
+		ReservedRound: p.reservedRound,
 	}
 	return &wire.Record{Height: p.height, Body: &wire.Record_Start{Start: start}}
 }
@@ -90,23 +98,35 @@ func (l *log) newBallotRecord() *wire.Record {
 }
 
 // writePromises has the changed promises synced before this step's messages are sent.
-func (l *log) writePromises() { l.unwritten = append(l.unwritten, l.newStartRecord()) }
+func (l *log) writePromises() {
+	l.unwritten, l.isBinding = append(l.unwritten, l.newStartRecord()), true
+}
+
+// reserveRound has the log fence later processes through round, before this step's messages are sent.
+func (l *log) reserveRound(round uint64) {
+	if round > l.reservedRound {
+		l.reservedRound = round
+		l.writePromises()
+	}
+}
 
 // writeBallot has proof synced before this step's messages are sent.
 func (l *log) writeBallot(proof *wire.BallotProof) {
-	l.ballot = proof
+	l.ballot, l.isBinding = proof, true
 	l.unwritten = append(l.unwritten, l.newBallotRecord())
 }
 
-// appendRecord has record, and all deferred ones, synced before this step's messages are sent.
+// appendRecord has record, and all deferred ones, written in this step. That of a price height may be a ballot, and is synced
+// before the step's messages are sent. That of a seal height requires Height.Reserve instead.
 func (l *log) appendRecord(record *wire.Record) {
+	l.isBinding = l.isBinding || !wire.IsSealHeight(record.GetHeight())
 	l.deferRecord(record)
 	l.records = append(l.records, l.deferred...)
 	l.unwritten = append(l.unwritten, l.deferred...)
 	l.deferred = nil
 }
 
-// deferRecord has record synced with the next one that is appended.
+// deferRecord has record written with the next one that is appended.
 func (l *log) deferRecord(record *wire.Record) { l.deferred = append(l.deferred, record) }
 
 // startInstance drops the records of the slots up to tip, and those of another incarnation or committee.
@@ -133,21 +153,25 @@ func (l *log) startInstance(tip *chain.Tip) {
 type Writes struct {
 	// Preceding records are synced before the step's rounds are stored, whose certificates may hold those votes.
 	Preceding []*wire.Record
-	// Records are synced before the step's messages are sent. With IsReplacement they replace the log.
+	// Records are appended to the log. With IsReplacement they replace it.
 	Records       []*wire.Record
 	IsReplacement bool
+	// IsBinding means that Preceding and Records must be synced before the step's messages are sent.
+	IsBinding bool
 }
 
 // TakeWrites returns the writes since the last call.
 func (s *State) TakeWrites() Writes {
 	l := &s.log
 	writes := Writes{Preceding: l.preceding, Records: l.unwritten, IsReplacement: l.isReplaced}
+	// A signature in the step that moves the window may depend on the new tip.
+	writes.IsBinding = l.isBinding || l.isScopeUnwritten || l.isReplaced && len(l.unwritten) > 0
 	if l.isReplaced {
 		writes.Records = append([]*wire.Record{l.newStartRecord()}, l.records...)
 		if l.ballot != nil {
 			writes.Records = append(writes.Records, l.newBallotRecord())
 		}
 	}
-	l.preceding, l.unwritten, l.isReplaced, l.isScopeUnwritten = nil, nil, false, false
+	l.preceding, l.unwritten, l.isReplaced, l.isScopeUnwritten, l.isBinding = nil, nil, false, false, false
 	return writes
 }

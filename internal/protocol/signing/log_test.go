@@ -37,8 +37,10 @@ func TestVoteIsLoggedWithItsBlockAndCertificateBeforeItIsSent(t *testing.T) {
 	restarted := f.restart()
 	require.True(t, restarted.Agreement.HasVoted(0, chain.Finalize))
 	require.Equal(t, largerHash, restarted.Agreement.Notarization().BlockHash)
-	require.True(t, restarted.Agreement.Notarize(largerHash))
-	require.Equal(t, 1, restarted.countBlockRecords(), "a block is logged once")
+	require.True(t, restarted.Agreement.CanNotarize(largerHash))
+
+	require.True(t, f.Agreement.Notarize(largerHash))
+	require.Equal(t, 1, f.countBlockRecords(), "a block is logged once")
 }
 
 func TestUnrestorableFrozenSetIsALossOfVotes(t *testing.T) {
@@ -99,8 +101,7 @@ func TestBlockRecordHasOnlyTheEntriesThatTheFrozenSetLacks(t *testing.T) {
 	seal, err := f.tip.BuildSeal(append([]chain.Commit{*own, *second}, f.others.Seal.Commits[2:]...))
 	require.NoError(t, err)
 	hash, entries := seal.Hash(), [][]byte{own.Encode(), second.Encode()}
-	require.NotNil(t, resolveLoggedBlock(f.Pool, f.tip.Committee,
-		&wire.Block{Hash: hash[:], Members: chain.Bitmap{0b1111}, Entries: entries}))
+	require.NotNil(t, f.Pool.ResolveLogged(&wire.Block{Hash: hash[:], Members: chain.Bitmap{0b1111}, Entries: entries}))
 
 	f.certify(chain.Notarize, hash)
 	index := slices.IndexFunc(f.disk, func(record *wire.Record) bool { return record.GetBlock() != nil })

@@ -24,7 +24,11 @@ func (r recorder) RecordVote(vote *wire.Vote, block *pool.Block) {
 	h.state.hasSigned = true
 	// This vote is above every lost one, so the loss is over. The answers to a later process may not show that again.
 	h.state.isLossRecent, h.state.acceptedCommitteeHash, h.state.log.lostThrough = false, chain.Hash{}, 0
-	h.state.log.appendRecord(&wire.Record{Height: h.number, Body: &wire.Record_Vote{Vote: vote}})
+	h.appendRecord(&wire.Record{Height: h.number, Body: &wire.Record_Vote{Vote: vote}})
+	// A restart must exceed every round that this member has voted in, and after a gap the reservation does not.
+	if block != nil && block.Seal.Round > h.state.log.reservedRound {
+		h.state.log.isBinding = true
+	}
 	r.SendVote(vote)
 }
 
@@ -111,7 +115,7 @@ func (h *Height) restoreFrozenSet(description *wire.Block) {
 
 // restoreBlock returns the block of description, or nil if it cannot be rebuilt.
 func (h *Height) restoreBlock(description *wire.Block) *pool.Block {
-	block := resolveLoggedBlock(h.Pool, h.tip.Committee, description)
+	block := h.Pool.ResolveLogged(description)
 	if block != nil {
 		h.loggedBlocks[block.Hash] = true
 	}
@@ -124,11 +128,4 @@ func (h *Height) restoreVote(message *wire.Vote) {
 		h.Agreement.RestoreVote(message)
 		h.noteVote(message)
 	}
-}
-
-func resolveLoggedBlock(entries *pool.Pool, committee *chain.Committee, description *wire.Block) *pool.Block {
-	if !description.IsWellFormed(len(committee.Members)) {
-		return nil
-	}
-	return entries.Resolve(&pool.Candidate{Description: description})
 }

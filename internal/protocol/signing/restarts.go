@@ -16,7 +16,7 @@ func (s *State) dropExpiredPromises() {
 	l := &s.log
 	l.restartDecision = nil
 	// A loss that a fast clock has dated would otherwise count against every later start.
-	if min(l.lostThrough, s.config.Fence.Limit()) < s.stamp {
+	if s.GetLossLimit() < s.stamp {
 		l.lostThrough = 0
 	}
 	if committeeHash := s.tip.Committee.Hash(); l.restartCommitteeHash != committeeHash {
@@ -35,6 +35,14 @@ func (s *State) loadBallot() {
 	} else if ballot, err := s.GetChain().VerifyProof(s.log.ballot, map[int]*chain.Reveal{}); err == nil {
 		s.loggedBallot = ballot
 		s.highestRound = max(s.highestRound, ballot.Base.Header.Round)
+	}
+}
+
+// RetryUnlinkedBallot verifies the logged ballot again if it did not link to the stored chain.
+// Its base can lie in a gap, which the backfill closes without moving the tip.
+func (s *State) RetryUnlinkedBallot() {
+	if s.loggedBallot == nil {
+		s.loadBallot()
 	}
 }
 

@@ -91,7 +91,7 @@ func TestNoVoteIsCastInARestartThatWasLeftOrFenced(t *testing.T) {
 		"a higher restart": func(f *fixture) { f.state.EnterRestart(4, f) },
 		"its decision":     func(f *fixture) { f.decideRestart(3) },
 		"its round":        func(f *fixture) { f.storeRoundOfNumber(3) },
-		"a clock step":     func(f *fixture) { f.fence.Start(nonce+1, 3); f.answerFence(3) },
+		"a clock step":     func(f *fixture) { f.fence.Start(nonce+1, restart.TickBound{Round: 3}); f.answerFence(3) },
 	} {
 		f := newFixture()
 		instance := f.state.EnterRestart(3, f)
@@ -149,6 +149,29 @@ func TestLoggedBallotWithoutAProofIsALoss(t *testing.T) {
 	f.finalizeInRestart(3)
 	f.disk[len(f.disk)-1].GetBallot().Certificate.View++
 	require.True(t, f.restart().state.NeedsDataLossAcceptance())
+}
+
+func TestLoggedBallotInAGapIsNoLossAfterTheBackfill(t *testing.T) {
+	f := newFixture()
+	f.storeRound(f.round)
+	f.storeRoundOfNumber(2)
+	f.finalizeInRestart(horizon)
+	base := f.stored[4]
+	delete(f.stored, 2)
+	delete(f.stored, 4)
+	f.storeRoundOfNumber(3)
+	f.state.RetryUnlinkedBallot()
+	require.True(t, f.state.NeedsDataLossAcceptance())
+
+	f.stored[4] = base
+	f.state.RetryUnlinkedBallot()
+	require.False(t, f.state.NeedsDataLossAcceptance())
+	require.Equal(t, restart.Rank{Incarnation: horizon, Level: 1}, f.getEntry())
+
+	// A verified ballot is not verified again.
+	delete(f.stored, 4)
+	f.state.RetryUnlinkedBallot()
+	require.False(t, f.state.NeedsDataLossAcceptance())
 }
 
 func TestOnlyTheLogHoldsARestartOnACertifiedBase(t *testing.T) {

@@ -1,6 +1,6 @@
 // Package signing is the only path from a node to its key and its write-ahead log. Its State joins the pool, the
-// voting rules and the fence, and enforces the rules between them: one commit per round, a reveal only after the seal
-// is final, no signature where an earlier process may have signed, and a log record before each message that depends on it.
+// voting rules and the fence, and enforces the rules between them: one commit per round, a reveal only after the commits
+// are fixed, no signature where an earlier process may have signed, and a synced log record before each message that depends on it.
 // It sees no clock. Package replica decides when to call it, and to whom its messages go.
 package signing
 
@@ -8,6 +8,7 @@ import (
 	"bytes"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/migration/votelog"
 	"github.com/pico-markets/oracle/internal/protocol/restart"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -23,10 +24,9 @@ type Config struct {
 	// Fence is started, and its owner keeps it current.
 	Fence *restart.Fence
 	// Records are those of the log. IsLogLost means that it was missing or corrupt.
-	Records   []*wire.Record
-	IsLogLost bool
-	// CheckpointHeight is a height that is known to be decided, or 0.
-	CheckpointHeight uint64
+	Records    []*wire.Record
+	IsLogLost  bool
+	Checkpoint Checkpoint
 }
 
 // State is the part of a node's signing state that outlasts a height.
@@ -76,6 +76,17 @@ func NewState(config Config, tip chain.Tip) *State {
 		s.log.load(records)
 	}
 	return s
+}
+
+// migrateFormat1Log starts the log of the instance after the tip from records, a log of format 1 or an unused one.
+func (s *State) migrateFormat1Log(records []*wire.Record) {
+	s.log.startInstance(&s.tip)
+	s.log.restartCommitteeHash = s.tip.Committee.Hash()
+	obligations := votelog.ReadObligations(records, findStart(records), &s.tip, s.config.Verifier)
+	s.log.isClosed, s.log.ballot = obligations.IsClosed, obligations.Ballot
+	if obligations.IsLost {
+		s.markLogLost()
+	}
 }
 
 // FindLoggedIncarnation returns the incarnation of the log if that follows parent, or 0. Only the log holds a restart on a certified base.

@@ -13,6 +13,8 @@ import (
 // if none does, OpenSlot must follow. decision is that of the restart on tip, or nil if there is none or it was passed before.
 func (s *State) SetTip(tip chain.Tip, decision *restart.Ballot) (openCount int) {
 	isContinued := !s.isBehindLog && tip.Scope() == s.tip.Scope() && tip.Header.Height > s.tip.Header.Height
+	// Logged votes on top of a lost round are repeated only once that is stored again.
+	s.log.isBinding = s.log.isBinding || s.isBehindLog
 	s.tip = tip
 	s.self = tip.Committee.FindMember(s.log.publicKey)
 	s.updateStamp()
@@ -36,7 +38,8 @@ func (s *State) SetTip(tip chain.Tip, decision *restart.Ballot) (openCount int) 
 	return len(s.slots)
 }
 
-// GetStamp returns the stamp of the slot after the tip. Every signature there, or in a later slot, follows a pulse of at least that round.
+// GetStamp returns the stamp of the slot after the tip. Every signature there, or in a later slot, follows a tick quorum of at least
+// that round.
 func (s *State) GetStamp() uint64 { return s.stamp }
 
 // updateStamp computes the round that the slot after the tip would have had without any gap since the first tip from which it was open.
@@ -87,8 +90,8 @@ func (s *State) CanOpenSlot() bool {
 	if len(s.slots) == 0 {
 		return true
 	}
-	hasRoom := len(s.slots) < s.tip.Genesis.WindowSize()
-	return hasRoom && s.slots[len(s.slots)-1].GetRound() != 0 && !slices.ContainsFunc(s.slots, func(h *Height) bool {
+	hasCapacity := len(s.slots) < s.tip.Genesis.WindowSize()
+	return hasCapacity && s.slots[len(s.slots)-1].GetRound() != 0 && !slices.ContainsFunc(s.slots, func(h *Height) bool {
 		return s.MayHandOver(h, h.GetRound())
 	})
 }
@@ -106,8 +109,8 @@ func (s *State) MayHandOver(h *Height, round uint64) bool {
 }
 
 // OpenSlot returns the seal height of the next slot, with its log replayed. It requires CanOpenSlot.
-// offenders is shared by the heights of one committee; see consensus.Config.
-func (s *State) OpenSlot(offenders chain.Bitmap, effects Effects) *Height {
+// excludedMembers is shared by the heights of one committee; see consensus.Config.
+func (s *State) OpenSlot(excludedMembers chain.Bitmap, effects Effects) *Height {
 	tip := s.tip.LookAhead(uint64(len(s.slots)))
 	commits := pool.NewCommitPool(tip, s.config.Verifier, func(first, second *chain.Commit) {
 		effects.ReportEvidence(&chain.Evidence{
@@ -120,7 +123,7 @@ func (s *State) OpenSlot(offenders chain.Bitmap, effects Effects) *Height {
 		})
 	})
 
-	h := s.newHeight(tip, tip.SealHeight(), commits, offenders, effects)
+	h := s.newHeight(tip, tip.SealHeight(), commits, excludedMembers, effects)
 	s.slots = append(s.slots, h)
 	h.replayLog()
 	return h
@@ -161,7 +164,7 @@ func (s *State) EnterPriceHeight(parent *Height, effects Effects) *Height {
 	s.highestRound = max(s.highestRound, sealBlock.Seal.Round)
 
 	tip := s.tip.LookAhead(uint64(slices.Index(s.slots, parent)))
-	h := s.newHeight(tip, parent.number+1, pool.NewRevealPool(tip, sealBlock.Seal), parent.offenders, effects)
+	h := s.newHeight(tip, parent.number+1, pool.NewRevealPool(tip, sealBlock.Seal), parent.excludedMembers, effects)
 	parent.price = h
 	h.round, h.sealFinalization = sealBlock.Seal.Round, parent.Agreement.Decision().Message
 	h.addOwnEntry(parent.GetReveal())

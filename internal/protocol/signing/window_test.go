@@ -89,7 +89,7 @@ func (c windowChain) startMember(tipIndex int, fence uint64, disk []*wire.Record
 		return c.rounds[height/2-1]
 	}
 	config.Fence.Observe(fence, 0)
-	config.Fence.Start(nonce, fence)
+	config.Fence.Start(nonce, restart.TickBound{Round: fence})
 	config.Fence.Observe(windowHorizon, 0)
 	m := &windowMember{State: NewState(config, tip), disk: disk}
 	enterSealHeight(m.State, tip, nil, m)
@@ -138,7 +138,7 @@ type windowSearch struct {
 }
 
 // checkNewestSlot lets a process at each earlier tip open the slot after the tip of c, and commit for the lowest round that it may.
-// That round has pulsed, so it bounds the fence of any later process, which must refuse from every tip up to that slot.
+// That round has a tick quorum, so it bounds the fence of any later process, which must refuse from every tip up to that slot.
 func (s *windowSearch) checkNewestSlot(c windowChain) {
 	newest := len(c.tips) - 1
 	for first := range c.tips {

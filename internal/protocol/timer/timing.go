@@ -17,7 +17,7 @@ const (
 	// The margin covers processing, which grows with the committee.
 	baseMargin      = 20 * time.Millisecond
 	marginPerMember = 250 * time.Microsecond
-	// baseLead covers two one-way delays between continents: the ticks and their echoes.
+	// baseLead covers two one-way delays between continents: the ticks and their amplification.
 	baseLead = 300 * time.Millisecond
 	// leadPerMember is the cost of an all-to-all step. It keeps the ticks of a large committee from queueing in front of its commits.
 	leadPerMember = time.Millisecond
@@ -34,6 +34,8 @@ const (
 	floodedByteTime = 250 * time.Nanosecond
 	// includedResponseTime is the part of CatchUp that covers a response.
 	includedResponseTime = time.Second
+	// votingUnitCount units cover the tick quorum of a round, and the votes of its price height on the slow path.
+	votingUnitCount = 4
 	// viewsPerBackoff exceeds the usual run of faulty leaders, which longer timeouts would only reward.
 	viewsPerBackoff = 5
 	maxBackoffShift = 4
@@ -78,8 +80,6 @@ type Timing struct {
 	// Cutoff ends the wait for entries that most prices depend on. At a 30 s period it outlasts a pause of 12 s,
 	// and leaves 2.5 s for the votes if the clocks are 15 s behind.
 	Cutoff time.Duration
-	// MinCutoff remains of Cutoff after a wait for commits. The reveal of a slow member can be as late as its commit.
-	MinCutoff time.Duration
 	// Overdue is when a missing entry is probably lost: one delay after the start.
 	Overdue time.Duration
 	// Idle is a gap between entries which shows that the own link has delivered what it had queued.
@@ -114,7 +114,6 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 		Announcement:    11 * unit / 16,
 		Union:           9 * unit / 8,
 		Cutoff:          max(5*deadline/12, 4*unit),
-		MinCutoff:       max(deadline/4+unit, 4*unit),
 		Overdue:         unit / 2,
 		Idle:            unit / 8,
 		Retransmission:  max(time.Second, 4*unit),
@@ -122,10 +121,11 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 	}
 }
 
-// GetCutoff returns Cutoff, shortened if it and sealWait exceed the half period that a slow clock leaves, plus one unit.
-// sealWait is at most a quarter period.
-func (t Timing) GetCutoff(sealWait time.Duration) time.Duration {
-	return min(t.Cutoff, t.MinCutoff+t.deadline/4-sealWait)
+// GetCutoff returns Cutoff, shortened so that the seal, the wait for reveals and the votes fit in the half period that a slow
+// clock leaves. A seal that took over a quarter period was stalled, and leaves the returning members the rest.
+func (t Timing) GetCutoff(sealDuration time.Duration) time.Duration {
+	remainingTime := max(t.deadline/2, chain.MinDeadline) - min(sealDuration, t.deadline/4) - votingUnitCount*t.Unit
+	return min(t.Cutoff, max(remainingTime, votingUnitCount*t.Unit))
 }
 
 // GetRevealTransferTime returns how much longer than Margin every member needs to exchange its reveal with every other.

@@ -9,15 +9,15 @@ import (
 
 // Reasons for dropping a message.
 const (
-	DropMalformed   = "malformed"
-	DropInvalid     = "invalid"
-	DropDuplicate   = "duplicate"
-	DropNonMember   = "non_member"
-	DropOffender    = "offender"
-	DropOld         = "old"
-	DropFuture      = "future"
-	DropUnsolicited = "unsolicited"
-	DropRateLimited = "rate_limited"
+	DropMalformed      = "malformed"
+	DropInvalid        = "invalid"
+	DropDuplicate      = "duplicate"
+	DropNonMember      = "non_member"
+	DropExcludedMember = "offender"
+	DropOld            = "old"
+	DropFuture         = "future"
+	DropUnsolicited    = "unsolicited"
+	DropRateLimited    = "rate_limited"
 )
 
 // maxView keeps view arithmetic from overflowing.
@@ -80,7 +80,8 @@ func encodeBlockHash(kind chain.VoteKind, hash chain.Hash) []byte {
 }
 
 func parseStatement(kind, view uint32, blockHash []byte) (vote chain.Vote, ok bool) {
-	if kind < uint32(chain.Notarize) || kind > uint32(chain.Finalize) || view > maxView {
+	isClose := kind == uint32(chain.Close) && view == 0
+	if !isClose && (kind < uint32(chain.Notarize) || kind > uint32(chain.Finalize)) || view > maxView {
 		return vote, false
 	}
 	vote = chain.Vote{Kind: chain.VoteKind(kind), View: view}

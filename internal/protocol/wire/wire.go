@@ -8,7 +8,7 @@ func (m *Message) IsBulk() bool {
 	switch m.GetBody().(type) {
 	case *Message_Entry:
 		return !IsSealHeight(m.GetHeight())
-	case *Message_Block:
+	case *Message_Block, *Message_Proposals:
 		return true
 	default:
 		return m.IsLargeReply()
@@ -47,3 +47,6 @@ func NewVoteMessage(height uint64, vote *Vote) *Message {
 func NewCertificateMessage(height uint64, certificate *Certificate) *Message {
 	return &Message{Height: height, Body: &Message_Certificate{Certificate: certificate}}
 }
+
+// IsOwnCommit reports whether r holds a report, which a later process can still reveal.
+func (r *Record) IsOwnCommit() bool { return r.GetOwnCommit() != nil }

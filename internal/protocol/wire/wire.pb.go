@@ -57,6 +57,12 @@ type Message struct {
 	//	*Message_IncarnationProof
 	//	*Message_BaseCertificateRequest
 	//	*Message_BaseCertificate
+	//	*Message_ClockRequest
+	//	*Message_ClockAnswer
+	//	*Message_Proposals
+	//	*Message_Absent
+	//	*Message_LateVotesRequest
+	//	*Message_LateVotesAnswer
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -329,6 +335,60 @@ func (x *Message) GetBaseCertificate() *Certificate {
 	return nil
 }
 
+func (x *Message) GetClockRequest() int64 {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ClockRequest); ok {
+			return x.ClockRequest
+		}
+	}
+	return 0
+}
+
+func (x *Message) GetClockAnswer() *ClockAnswer {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ClockAnswer); ok {
+			return x.ClockAnswer
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetProposals() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Proposals); ok {
+			return x.Proposals
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAbsent() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Absent); ok {
+			return x.Absent
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetLateVotesRequest() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LateVotesRequest); ok {
+			return x.LateVotesRequest
+		}
+	}
+	return false
+}
+
+func (x *Message) GetLateVotesAnswer() *Certificate {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LateVotesAnswer); ok {
+			return x.LateVotesAnswer
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -445,6 +505,35 @@ type Message_BaseCertificate struct {
 	BaseCertificate *Certificate `protobuf:"bytes,31,opt,name=base_certificate,json=baseCertificate,proto3,oneof"`
 }
 
+type Message_ClockRequest struct {
+	// The sender's wall time in Unix milliseconds, which the answer repeats.
+	ClockRequest int64 `protobuf:"varint,50,opt,name=clock_request,json=clockRequest,proto3,oneof"`
+}
+
+type Message_ClockAnswer struct {
+	ClockAnswer *ClockAnswer `protobuf:"bytes,51,opt,name=clock_answer,json=clockAnswer,proto3,oneof"`
+}
+
+type Message_Proposals struct {
+	// The JSON of a proposals.Announcement, which replaces the sender's earlier one.
+	Proposals []byte `protobuf:"bytes,60,opt,name=proposals,proto3,oneof"`
+}
+
+type Message_Absent struct {
+	// An absence notice at a seal height: a bitmap of members whose commits the seal may omit. It adds to the earlier ones.
+	Absent []byte `protobuf:"bytes,40,opt,name=absent,proto3,oneof"`
+}
+
+type Message_LateVotesRequest struct {
+	// Asks for the certificate of the round at the message's height, with the late votes that the peer holds. Both bypass the replica.
+	LateVotesRequest bool `protobuf:"varint,70,opt,name=late_votes_request,json=lateVotesRequest,proto3,oneof"`
+}
+
+type Message_LateVotesAnswer struct {
+	// It is empty if the sender lacks that round.
+	LateVotesAnswer *Certificate `protobuf:"bytes,71,opt,name=late_votes_answer,json=lateVotesAnswer,proto3,oneof"`
+}
+
 func (*Message_Status) isMessage_Body() {}
 
 func (*Message_Entry) isMessage_Body() {}
@@ -493,6 +582,18 @@ func (*Message_BaseCertificateRequest) isMessage_Body() {}
 
 func (*Message_BaseCertificate) isMessage_Body() {}
 
+func (*Message_ClockRequest) isMessage_Body() {}
+
+func (*Message_ClockAnswer) isMessage_Body() {}
+
+func (*Message_Proposals) isMessage_Body() {}
+
+func (*Message_Absent) isMessage_Body() {}
+
+func (*Message_LateVotesRequest) isMessage_Body() {}
+
+func (*Message_LateVotesAnswer) isMessage_Body() {}
+
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The round that the sender has ticked. It replaces the earlier tick, also a higher one.
@@ -508,7 +609,11 @@ type Status struct {
 	TipRound uint64         `protobuf:"varint,8,opt,name=tip_round,json=tipRound,proto3" json:"tip_round,omitempty"`
 	Signing  *SigningStatus `protobuf:"bytes,9,opt,name=signing,proto3" json:"signing,omitempty"`
 	// The decided seal has a commit of the sender, whose log lacks the reveal.
-	IsRevealLost  bool `protobuf:"varint,16,opt,name=is_reveal_lost,json=isRevealLost,proto3" json:"is_reveal_lost,omitempty"`
+	IsRevealLost bool `protobuf:"varint,16,opt,name=is_reveal_lost,json=isRevealLost,proto3" json:"is_reveal_lost,omitempty"`
+	// The sender ticks by a clock that is this far behind wall_time_ms.
+	PacingDelayMs uint32 `protobuf:"varint,14,opt,name=pacing_delay_ms,json=pacingDelayMs,proto3" json:"pacing_delay_ms,omitempty"`
+	// A bitmap of the members whose commits the sender does not await, or empty.
+	Unawaited     []byte `protobuf:"bytes,20,opt,name=unawaited,proto3" json:"unawaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,11 +704,78 @@ func (x *Status) GetIsRevealLost() bool {
 	return false
 }
 
+func (x *Status) GetPacingDelayMs() uint32 {
+	if x != nil {
+		return x.PacingDelayMs
+	}
+	return 0
+}
+
+func (x *Status) GetUnawaited() []byte {
+	if x != nil {
+		return x.Unawaited
+	}
+	return nil
+}
+
+// ClockAnswer proves that the sender's clock showed wall_time_ms after the requester's had shown request_time_ms.
+type ClockAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestTimeMs int64                  `protobuf:"varint,1,opt,name=request_time_ms,json=requestTimeMs,proto3" json:"request_time_ms,omitempty"`
+	WallTimeMs    int64                  `protobuf:"varint,2,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockAnswer) Reset() {
+	*x = ClockAnswer{}
+	mi := &file_wire_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockAnswer) ProtoMessage() {}
+
+func (x *ClockAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockAnswer.ProtoReflect.Descriptor instead.
+func (*ClockAnswer) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockAnswer) GetRequestTimeMs() int64 {
+	if x != nil {
+		return x.RequestTimeMs
+	}
+	return 0
+}
+
+func (x *ClockAnswer) GetWallTimeMs() int64 {
+	if x != nil {
+		return x.WallTimeMs
+	}
+	return 0
+}
+
 // SigningStatus says where the sender may sign. All numbers are rounds.
 type SigningStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first bytes of the hash of the sender's committee.
-	CommitteeTag uint32 `protobuf:"fixed32,1,opt,name=committee_tag,json=committeeTag,proto3" json:"committee_tag,omitempty"`
+	// The first 8 bytes of the hash of the sender's committee, with the lowest bit set.
+	CommitteeTag uint64 `protobuf:"fixed64,1,opt,name=committee_tag,json=committeeTag,proto3" json:"committee_tag,omitempty"`
 	// The sender signs in no instance whose stamp is at most this.
 	Fence uint64 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The same under the pending committee.
@@ -624,7 +796,7 @@ type SigningStatus struct {
 
 func (x *SigningStatus) Reset() {
 	*x = SigningStatus{}
-	mi := &file_wire_proto_msgTypes[2]
+	mi := &file_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +808,7 @@ func (x *SigningStatus) String() string {
 func (*SigningStatus) ProtoMessage() {}
 
 func (x *SigningStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[2]
+	mi := &file_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,10 +821,10 @@ func (x *SigningStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningStatus.ProtoReflect.Descriptor instead.
 func (*SigningStatus) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{2}
+	return file_wire_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *SigningStatus) GetCommitteeTag() uint32 {
+func (x *SigningStatus) GetCommitteeTag() uint64 {
 	if x != nil {
 		return x.CommitteeTag
 	}
@@ -730,7 +902,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_wire_proto_msgTypes[3]
+	mi := &file_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +914,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[3]
+	mi := &file_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +927,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{3}
+	return file_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Block) GetHash() []byte {
@@ -797,7 +969,7 @@ type Nomination struct {
 
 func (x *Nomination) Reset() {
 	*x = Nomination{}
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +981,7 @@ func (x *Nomination) String() string {
 func (*Nomination) ProtoMessage() {}
 
 func (x *Nomination) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +994,7 @@ func (x *Nomination) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nomination.ProtoReflect.Descriptor instead.
 func (*Nomination) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{4}
+	return file_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Nomination) GetView() uint32 {
@@ -840,16 +1012,18 @@ func (x *Nomination) GetMember() uint32 {
 }
 
 type Proposal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	View          uint32                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
-	Block         *Block                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	View  uint32                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
+	Block *Block                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
+	// Commits of the equivocators that the seal omits. With the receiver's frozen set, they prove each equivocation.
+	Conflicts     [][]byte `protobuf:"bytes,4,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1035,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1048,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{5}
+	return file_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Proposal) GetView() uint32 {
@@ -887,6 +1061,13 @@ func (x *Proposal) GetView() uint32 {
 func (x *Proposal) GetBlock() *Block {
 	if x != nil {
 		return x.Block
+	}
+	return nil
+}
+
+func (x *Proposal) GetConflicts() [][]byte {
+	if x != nil {
+		return x.Conflicts
 	}
 	return nil
 }
@@ -906,7 +1087,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1099,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1112,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{6}
+	return file_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Vote) GetKind() uint32 {
@@ -975,7 +1156,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1168,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1181,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Certificate) GetKind() uint32 {
@@ -1053,7 +1234,7 @@ type PartialQuorum struct {
 
 func (x *PartialQuorum) Reset() {
 	*x = PartialQuorum{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1246,7 @@ func (x *PartialQuorum) String() string {
 func (*PartialQuorum) ProtoMessage() {}
 
 func (x *PartialQuorum) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1259,7 @@ func (x *PartialQuorum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialQuorum.ProtoReflect.Descriptor instead.
 func (*PartialQuorum) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartialQuorum) GetKind() uint32 {
@@ -1139,13 +1320,15 @@ type SyncRequest struct {
 	MaxJumpHeight uint64 `protobuf:"varint,9,opt,name=max_jump_height,json=maxJumpHeight,proto3" json:"max_jump_height,omitempty"`
 	// The committee that the requester's tip names, where the handovers of a jump start.
 	NextCommitteeHash []byte `protobuf:"bytes,10,opt,name=next_committee_hash,json=nextCommitteeHash,proto3" json:"next_committee_hash,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sender has answered that it lacks the next round. If it still does, the requester considers a jump without a proof too.
+	IsFallback    bool `protobuf:"varint,12,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1340,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1353,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SyncRequest) GetWithTranscripts() bool {
@@ -1267,6 +1450,13 @@ func (x *SyncRequest) GetNextCommitteeHash() []byte {
 	return nil
 }
 
+func (x *SyncRequest) GetIsFallback() bool {
+	if x != nil {
+		return x.IsFallback
+	}
+	return false
+}
+
 type isSyncRequest_Query interface {
 	isSyncRequest_Query()
 }
@@ -1317,14 +1507,16 @@ type SyncResponse struct {
 	// An encoded chain.HistoryWindow.
 	HistoryWindow []byte `protobuf:"bytes,5,opt,name=history_window,json=historyWindow,proto3" json:"history_window,omitempty"`
 	// In a jump, the leaf of the requester's tip and its path in the history of the only round, concatenated.
-	JumpProof     []byte `protobuf:"bytes,6,opt,name=jump_proof,json=jumpProof,proto3" json:"jump_proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JumpProof []byte `protobuf:"bytes,6,opt,name=jump_proof,json=jumpProof,proto3" json:"jump_proof,omitempty"`
+	// The response to a fallback request is a jump without jump_proof, whose hashes the sender lacks.
+	IsUnprovenJump bool `protobuf:"varint,7,opt,name=is_unproven_jump,json=isUnprovenJump,proto3" json:"is_unproven_jump,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1528,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1541,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SyncResponse) GetRounds() []*SyncedRound {
@@ -1394,6 +1586,13 @@ func (x *SyncResponse) GetJumpProof() []byte {
 	return nil
 }
 
+func (x *SyncResponse) GetIsUnprovenJump() bool {
+	if x != nil {
+		return x.IsUnprovenJump
+	}
+	return false
+}
+
 type SyncedRound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round []byte                 `protobuf:"bytes,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -1405,7 +1604,7 @@ type SyncedRound struct {
 
 func (x *SyncedRound) Reset() {
 	*x = SyncedRound{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1616,7 @@ func (x *SyncedRound) String() string {
 func (*SyncedRound) ProtoMessage() {}
 
 func (x *SyncedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1629,7 @@ func (x *SyncedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncedRound.ProtoReflect.Descriptor instead.
 func (*SyncedRound) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SyncedRound) GetRound() []byte {
@@ -1453,14 +1652,16 @@ type FenceAnswer struct {
 	// The highest round that the sender's process has ticked or requested, or that was due at its start.
 	TickBound uint64 `protobuf:"varint,2,opt,name=tick_bound,json=tickBound,proto3" json:"tick_bound,omitempty"`
 	// The highest horizon at which that process has started, or seen its clock step forward.
-	StartHorizon  uint64 `protobuf:"varint,3,opt,name=start_horizon,json=startHorizon,proto3" json:"start_horizon,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartHorizon uint64 `protobuf:"varint,3,opt,name=start_horizon,json=startHorizon,proto3" json:"start_horizon,omitempty"`
+	// The lead grows with the committee. Under one with fewer members than this, the bound is tick_bound - 1.
+	MinMemberCount uint32 `protobuf:"varint,4,opt,name=min_member_count,json=minMemberCount,proto3" json:"min_member_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FenceAnswer) Reset() {
 	*x = FenceAnswer{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1673,7 @@ func (x *FenceAnswer) String() string {
 func (*FenceAnswer) ProtoMessage() {}
 
 func (x *FenceAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1686,7 @@ func (x *FenceAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceAnswer.ProtoReflect.Descriptor instead.
 func (*FenceAnswer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FenceAnswer) GetNonce() uint64 {
@@ -1505,6 +1706,13 @@ func (x *FenceAnswer) GetTickBound() uint64 {
 func (x *FenceAnswer) GetStartHorizon() uint64 {
 	if x != nil {
 		return x.StartHorizon
+	}
+	return 0
+}
+
+func (x *FenceAnswer) GetMinMemberCount() uint32 {
+	if x != nil {
+		return x.MinMemberCount
 	}
 	return 0
 }
@@ -1529,7 +1737,7 @@ type RestartMessage struct {
 
 func (x *RestartMessage) Reset() {
 	*x = RestartMessage{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1749,7 @@ func (x *RestartMessage) String() string {
 func (*RestartMessage) ProtoMessage() {}
 
 func (x *RestartMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1762,7 @@ func (x *RestartMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartMessage.ProtoReflect.Descriptor instead.
 func (*RestartMessage) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestartMessage) GetCommitteeHash() []byte {
@@ -1686,7 +1894,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1906,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1919,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ballot) GetIncarnation() uint64 {
@@ -1752,7 +1960,7 @@ type RestartProposal struct {
 
 func (x *RestartProposal) Reset() {
 	*x = RestartProposal{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1972,7 @@ func (x *RestartProposal) String() string {
 func (*RestartProposal) ProtoMessage() {}
 
 func (x *RestartProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1985,7 @@ func (x *RestartProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartProposal.ProtoReflect.Descriptor instead.
 func (*RestartProposal) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RestartProposal) GetView() uint32 {
@@ -1805,7 +2013,7 @@ type BallotRequest struct {
 
 func (x *BallotRequest) Reset() {
 	*x = BallotRequest{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +2025,7 @@ func (x *BallotRequest) String() string {
 func (*BallotRequest) ProtoMessage() {}
 
 func (x *BallotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +2038,7 @@ func (x *BallotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotRequest.ProtoReflect.Descriptor instead.
 func (*BallotRequest) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BallotRequest) GetBlockHash() []byte {
@@ -1865,7 +2073,7 @@ type BallotProof struct {
 
 func (x *BallotProof) Reset() {
 	*x = BallotProof{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2085,7 @@ func (x *BallotProof) String() string {
 func (*BallotProof) ProtoMessage() {}
 
 func (x *BallotProof) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2098,7 @@ func (x *BallotProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotProof.ProtoReflect.Descriptor instead.
 func (*BallotProof) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BallotProof) GetBallot() *Ballot {
@@ -1941,14 +2149,16 @@ type Record struct {
 	//	*Record_Vote
 	//	*Record_Certificate
 	//	*Record_Ballot
-	Body          isRecord_Body `protobuf_oneof:"body"`
+	Body isRecord_Body `protobuf_oneof:"body"`
+	// Only on disk: the entries of frozen, in the form of package revealset. frozen then has none.
+	PackedEntries []byte `protobuf:"bytes,9,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2170,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2183,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Record) GetHeight() uint64 {
@@ -2053,6 +2263,13 @@ func (x *Record) GetBallot() *BallotProof {
 	return nil
 }
 
+func (x *Record) GetPackedEntries() []byte {
+	if x != nil {
+		return x.PackedEntries
+	}
+	return nil
+}
+
 type isRecord_Body interface {
 	isRecord_Body()
 }
@@ -2122,14 +2339,16 @@ type LogStart struct {
 	EnteredRestart       uint64 `protobuf:"varint,8,opt,name=entered_restart,json=enteredRestart,proto3" json:"entered_restart,omitempty"`
 	RestartCommitteeHash []byte `protobuf:"bytes,9,opt,name=restart_committee_hash,json=restartCommitteeHash,proto3" json:"restart_committee_hash,omitempty"`
 	// Signatures with a stamp up to this round may be lost; 0 if none are.
-	LostThrough   uint64 `protobuf:"varint,10,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
+	LostThrough uint64 `protobuf:"varint,10,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
+	// Records of seal heights with a stamp up to this round may be missing, so a later process signs nothing there.
+	ReservedRound uint64 `protobuf:"varint,11,opt,name=reserved_round,json=reservedRound,proto3" json:"reserved_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogStart) Reset() {
 	*x = LogStart{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2360,7 @@ func (x *LogStart) String() string {
 func (*LogStart) ProtoMessage() {}
 
 func (x *LogStart) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2373,7 @@ func (x *LogStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStart.ProtoReflect.Descriptor instead.
 func (*LogStart) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogStart) GetLostBelowHeight() uint64 {
@@ -2227,6 +2446,13 @@ func (x *LogStart) GetLostThrough() uint64 {
 	return 0
 }
 
+func (x *LogStart) GetReservedRound() uint64 {
+	if x != nil {
+		return x.ReservedRound
+	}
+	return 0
+}
+
 type OwnCommit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Commit []byte                 `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
@@ -2238,7 +2464,7 @@ type OwnCommit struct {
 
 func (x *OwnCommit) Reset() {
 	*x = OwnCommit{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2476,7 @@ func (x *OwnCommit) String() string {
 func (*OwnCommit) ProtoMessage() {}
 
 func (x *OwnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2489,7 @@ func (x *OwnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnCommit.ProtoReflect.Descriptor instead.
 func (*OwnCommit) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OwnCommit) GetCommit() []byte {
@@ -2285,7 +2511,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0eoracle.wire.v2\"\x88\v\n" +
+	"wire.proto\x12\x0eoracle.wire.v2\"\xa6\r\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\vincarnation\x18\x18 \x01(\x04R\vincarnation\x120\n" +
@@ -2315,9 +2541,15 @@ const file_wire_proto_rawDesc = "" +
 	"\x13incarnation_request\x18\x1c \x01(\fH\x00R\x12incarnationRequest\x12J\n" +
 	"\x11incarnation_proof\x18\x1d \x01(\v2\x1b.oracle.wire.v2.BallotProofH\x00R\x10incarnationProof\x12:\n" +
 	"\x18base_certificate_request\x18\x1e \x01(\fH\x00R\x16baseCertificateRequest\x12H\n" +
-	"\x10base_certificate\x18\x1f \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\x0fbaseCertificateB\x06\n" +
+	"\x10base_certificate\x18\x1f \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\x0fbaseCertificate\x12%\n" +
+	"\rclock_request\x182 \x01(\x03H\x00R\fclockRequest\x12@\n" +
+	"\fclock_answer\x183 \x01(\v2\x1b.oracle.wire.v2.ClockAnswerH\x00R\vclockAnswer\x12\x1e\n" +
+	"\tproposals\x18< \x01(\fH\x00R\tproposals\x12\x18\n" +
+	"\x06absent\x18( \x01(\fH\x00R\x06absent\x12.\n" +
+	"\x12late_votes_request\x18F \x01(\bH\x00R\x10lateVotesRequest\x12I\n" +
+	"\x11late_votes_answer\x18G \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\x0flateVotesAnswerB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
-	"J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xb6\x02\n" +
+	"J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xfc\x02\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\x04R\x04tick\x12\x1d\n" +
 	"\n" +
@@ -2328,9 +2560,15 @@ const file_wire_proto_rawDesc = "" +
 	"\rsubscriptions\x18\a \x01(\fR\rsubscriptions\x12\x1b\n" +
 	"\ttip_round\x18\b \x01(\x04R\btipRound\x127\n" +
 	"\asigning\x18\t \x01(\v2\x1d.oracle.wire.v2.SigningStatusR\asigning\x12$\n" +
-	"\x0eis_reveal_lost\x18\x10 \x01(\bR\fisRevealLostJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\x0f\x10\x10\"\xd0\x02\n" +
+	"\x0eis_reveal_lost\x18\x10 \x01(\bR\fisRevealLost\x12&\n" +
+	"\x0fpacing_delay_ms\x18\x0e \x01(\rR\rpacingDelayMs\x12\x1c\n" +
+	"\tunawaited\x18\x14 \x01(\fR\tunawaitedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\x0f\x10\x10\"W\n" +
+	"\vClockAnswer\x12&\n" +
+	"\x0frequest_time_ms\x18\x01 \x01(\x03R\rrequestTimeMs\x12 \n" +
+	"\fwall_time_ms\x18\x02 \x01(\x03R\n" +
+	"wallTimeMs\"\xd0\x02\n" +
 	"\rSigningStatus\x12#\n" +
-	"\rcommittee_tag\x18\x01 \x01(\aR\fcommitteeTag\x12\x14\n" +
+	"\rcommittee_tag\x18\x01 \x01(\x06R\fcommitteeTag\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12#\n" +
 	"\rpending_fence\x18\x03 \x01(\x04R\fpendingFence\x12\x1b\n" +
 	"\tis_fenced\x18\x04 \x01(\bR\bisFenced\x12\x1f\n" +
@@ -2348,10 +2586,11 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"Nomination\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x16\n" +
-	"\x06member\x18\x02 \x01(\rR\x06member\"Q\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\"o\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12+\n" +
-	"\x05block\x18\x02 \x01(\v2\x15.oracle.wire.v2.BlockR\x05blockJ\x04\b\x03\x10\x04\"o\n" +
+	"\x05block\x18\x02 \x01(\v2\x15.oracle.wire.v2.BlockR\x05block\x12\x1c\n" +
+	"\tconflicts\x18\x04 \x03(\fR\tconflictsJ\x04\b\x03\x10\x04\"o\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\rR\x04view\x12\x1d\n" +
@@ -2371,7 +2610,7 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"block_hash\x18\x03 \x01(\fR\tblockHash\x12\x18\n" +
 	"\asigners\x18\x04 \x01(\fR\asigners\x12\x16\n" +
-	"\x06shares\x18\x05 \x01(\fR\x06shares\"\xbb\x03\n" +
+	"\x06shares\x18\x05 \x01(\fR\x06shares\"\xdc\x03\n" +
 	"\vSyncRequest\x12)\n" +
 	"\x10with_transcripts\x18\x01 \x01(\bR\x0fwithTranscripts\x12\x1b\n" +
 	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12\x19\n" +
@@ -2386,8 +2625,10 @@ const file_wire_proto_rawDesc = "" +
 	"\x0fmin_jump_height\x18\v \x01(\x04R\rminJumpHeight\x12&\n" +
 	"\x0fmax_jump_height\x18\t \x01(\x04R\rmaxJumpHeight\x12.\n" +
 	"\x13next_committee_hash\x18\n" +
-	" \x01(\fR\x11nextCommitteeHashB\a\n" +
-	"\x05query\"\xe0\x01\n" +
+	" \x01(\fR\x11nextCommitteeHash\x12\x1f\n" +
+	"\vis_fallback\x18\f \x01(\bR\n" +
+	"isFallbackB\a\n" +
+	"\x05query\"\x8a\x02\n" +
 	"\fSyncResponse\x123\n" +
 	"\x06rounds\x18\x01 \x03(\v2\x1b.oracle.wire.v2.SyncedRoundR\x06rounds\x12\x1e\n" +
 	"\n" +
@@ -2397,17 +2638,19 @@ const file_wire_proto_rawDesc = "" +
 	"\aheaders\x18\x04 \x03(\fR\aheaders\x12%\n" +
 	"\x0ehistory_window\x18\x05 \x01(\fR\rhistoryWindow\x12\x1d\n" +
 	"\n" +
-	"jump_proof\x18\x06 \x01(\fR\tjumpProof\"C\n" +
+	"jump_proof\x18\x06 \x01(\fR\tjumpProof\x12(\n" +
+	"\x10is_unproven_jump\x18\a \x01(\bR\x0eisUnprovenJump\"C\n" +
 	"\vSyncedRound\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\fR\x05round\x12\x1e\n" +
 	"\n" +
 	"transcript\x18\x02 \x01(\fR\n" +
-	"transcript\"g\n" +
+	"transcript\"\x91\x01\n" +
 	"\vFenceAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"tick_bound\x18\x02 \x01(\x04R\ttickBound\x12#\n" +
-	"\rstart_horizon\x18\x03 \x01(\x04R\fstartHorizon\"\xc7\x03\n" +
+	"\rstart_horizon\x18\x03 \x01(\x04R\fstartHorizon\x12(\n" +
+	"\x10min_member_count\x18\x04 \x01(\rR\x0eminMemberCount\"\xc7\x03\n" +
 	"\x0eRestartMessage\x12%\n" +
 	"\x0ecommittee_hash\x18\x01 \x01(\fR\rcommitteeHash\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12.\n" +
@@ -2438,7 +2681,7 @@ const file_wire_proto_rawDesc = "" +
 	"\tsuccessor\x18\x04 \x01(\fR\tsuccessor\x12\x1e\n" +
 	"\n" +
 	"transcript\x18\x05 \x01(\fR\n" +
-	"transcript\"\x9a\x03\n" +
+	"transcript\"\xc1\x03\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x18.oracle.wire.v2.LogStartH\x00R\x05start\x12:\n" +
@@ -2448,8 +2691,9 @@ const file_wire_proto_rawDesc = "" +
 	"\x05block\x18\x05 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\x05block\x12*\n" +
 	"\x04vote\x18\x06 \x01(\v2\x14.oracle.wire.v2.VoteH\x00R\x04vote\x12?\n" +
 	"\vcertificate\x18\a \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\vcertificate\x125\n" +
-	"\x06ballot\x18\b \x01(\v2\x1b.oracle.wire.v2.BallotProofH\x00R\x06ballotB\x06\n" +
-	"\x04body\"\x95\x03\n" +
+	"\x06ballot\x18\b \x01(\v2\x1b.oracle.wire.v2.BallotProofH\x00R\x06ballot\x12%\n" +
+	"\x0epacked_entries\x18\t \x01(\fR\rpackedEntriesB\x06\n" +
+	"\x04body\"\xbc\x03\n" +
 	"\bLogStart\x12*\n" +
 	"\x11lost_below_height\x18\x01 \x01(\x04R\x0flostBelowHeight\x12\x1d\n" +
 	"\n" +
@@ -2463,7 +2707,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x0fentered_restart\x18\b \x01(\x04R\x0eenteredRestart\x124\n" +
 	"\x16restart_committee_hash\x18\t \x01(\fR\x14restartCommitteeHash\x12!\n" +
 	"\flost_through\x18\n" +
-	" \x01(\x04R\vlostThrough\";\n" +
+	" \x01(\x04R\vlostThrough\x12%\n" +
+	"\x0ereserved_round\x18\v \x01(\x04R\rreservedRound\";\n" +
 	"\tOwnCommit\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x16\n" +
 	"\x06reveal\x18\x02 \x01(\fR\x06revealB7Z5github.com/pico-markets/oracle/internal/protocol/wireb\x06proto3"
@@ -2480,72 +2725,75 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_wire_proto_goTypes = []any{
 	(*Message)(nil),         // 0: oracle.wire.v2.Message
 	(*Status)(nil),          // 1: oracle.wire.v2.Status
-	(*SigningStatus)(nil),   // 2: oracle.wire.v2.SigningStatus
-	(*Block)(nil),           // 3: oracle.wire.v2.Block
-	(*Nomination)(nil),      // 4: oracle.wire.v2.Nomination
-	(*Proposal)(nil),        // 5: oracle.wire.v2.Proposal
-	(*Vote)(nil),            // 6: oracle.wire.v2.Vote
-	(*Certificate)(nil),     // 7: oracle.wire.v2.Certificate
-	(*PartialQuorum)(nil),   // 8: oracle.wire.v2.PartialQuorum
-	(*SyncRequest)(nil),     // 9: oracle.wire.v2.SyncRequest
-	(*SyncResponse)(nil),    // 10: oracle.wire.v2.SyncResponse
-	(*SyncedRound)(nil),     // 11: oracle.wire.v2.SyncedRound
-	(*FenceAnswer)(nil),     // 12: oracle.wire.v2.FenceAnswer
-	(*RestartMessage)(nil),  // 13: oracle.wire.v2.RestartMessage
-	(*Ballot)(nil),          // 14: oracle.wire.v2.Ballot
-	(*RestartProposal)(nil), // 15: oracle.wire.v2.RestartProposal
-	(*BallotRequest)(nil),   // 16: oracle.wire.v2.BallotRequest
-	(*BallotProof)(nil),     // 17: oracle.wire.v2.BallotProof
-	(*Record)(nil),          // 18: oracle.wire.v2.Record
-	(*LogStart)(nil),        // 19: oracle.wire.v2.LogStart
-	(*OwnCommit)(nil),       // 20: oracle.wire.v2.OwnCommit
+	(*ClockAnswer)(nil),     // 2: oracle.wire.v2.ClockAnswer
+	(*SigningStatus)(nil),   // 3: oracle.wire.v2.SigningStatus
+	(*Block)(nil),           // 4: oracle.wire.v2.Block
+	(*Nomination)(nil),      // 5: oracle.wire.v2.Nomination
+	(*Proposal)(nil),        // 6: oracle.wire.v2.Proposal
+	(*Vote)(nil),            // 7: oracle.wire.v2.Vote
+	(*Certificate)(nil),     // 8: oracle.wire.v2.Certificate
+	(*PartialQuorum)(nil),   // 9: oracle.wire.v2.PartialQuorum
+	(*SyncRequest)(nil),     // 10: oracle.wire.v2.SyncRequest
+	(*SyncResponse)(nil),    // 11: oracle.wire.v2.SyncResponse
+	(*SyncedRound)(nil),     // 12: oracle.wire.v2.SyncedRound
+	(*FenceAnswer)(nil),     // 13: oracle.wire.v2.FenceAnswer
+	(*RestartMessage)(nil),  // 14: oracle.wire.v2.RestartMessage
+	(*Ballot)(nil),          // 15: oracle.wire.v2.Ballot
+	(*RestartProposal)(nil), // 16: oracle.wire.v2.RestartProposal
+	(*BallotRequest)(nil),   // 17: oracle.wire.v2.BallotRequest
+	(*BallotProof)(nil),     // 18: oracle.wire.v2.BallotProof
+	(*Record)(nil),          // 19: oracle.wire.v2.Record
+	(*LogStart)(nil),        // 20: oracle.wire.v2.LogStart
+	(*OwnCommit)(nil),       // 21: oracle.wire.v2.OwnCommit
 }
 var file_wire_proto_depIdxs = []int32{
 	1,  // 0: oracle.wire.v2.Message.status:type_name -> oracle.wire.v2.Status
-	3,  // 1: oracle.wire.v2.Message.frozen:type_name -> oracle.wire.v2.Block
-	5,  // 2: oracle.wire.v2.Message.proposal:type_name -> oracle.wire.v2.Proposal
-	6,  // 3: oracle.wire.v2.Message.vote:type_name -> oracle.wire.v2.Vote
-	7,  // 4: oracle.wire.v2.Message.certificate:type_name -> oracle.wire.v2.Certificate
-	3,  // 5: oracle.wire.v2.Message.block_request:type_name -> oracle.wire.v2.Block
-	3,  // 6: oracle.wire.v2.Message.block:type_name -> oracle.wire.v2.Block
-	9,  // 7: oracle.wire.v2.Message.sync_request:type_name -> oracle.wire.v2.SyncRequest
-	10, // 8: oracle.wire.v2.Message.sync_response:type_name -> oracle.wire.v2.SyncResponse
-	4,  // 9: oracle.wire.v2.Message.nomination:type_name -> oracle.wire.v2.Nomination
-	3,  // 10: oracle.wire.v2.Message.relay_request:type_name -> oracle.wire.v2.Block
-	8,  // 11: oracle.wire.v2.Message.partial_quorum:type_name -> oracle.wire.v2.PartialQuorum
-	12, // 12: oracle.wire.v2.Message.fence_answer:type_name -> oracle.wire.v2.FenceAnswer
-	13, // 13: oracle.wire.v2.Message.restart:type_name -> oracle.wire.v2.RestartMessage
-	17, // 14: oracle.wire.v2.Message.incarnation_proof:type_name -> oracle.wire.v2.BallotProof
-	7,  // 15: oracle.wire.v2.Message.base_certificate:type_name -> oracle.wire.v2.Certificate
-	2,  // 16: oracle.wire.v2.Status.signing:type_name -> oracle.wire.v2.SigningStatus
-	3,  // 17: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
-	11, // 18: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
-	14, // 19: oracle.wire.v2.RestartMessage.entry:type_name -> oracle.wire.v2.Ballot
-	6,  // 20: oracle.wire.v2.RestartMessage.vote:type_name -> oracle.wire.v2.Vote
-	7,  // 21: oracle.wire.v2.RestartMessage.certificate:type_name -> oracle.wire.v2.Certificate
-	15, // 22: oracle.wire.v2.RestartMessage.proposal:type_name -> oracle.wire.v2.RestartProposal
-	16, // 23: oracle.wire.v2.RestartMessage.ballot_request:type_name -> oracle.wire.v2.BallotRequest
-	17, // 24: oracle.wire.v2.RestartMessage.ballot_proof:type_name -> oracle.wire.v2.BallotProof
-	14, // 25: oracle.wire.v2.RestartProposal.ballot:type_name -> oracle.wire.v2.Ballot
-	14, // 26: oracle.wire.v2.BallotProof.ballot:type_name -> oracle.wire.v2.Ballot
-	7,  // 27: oracle.wire.v2.BallotProof.certificate:type_name -> oracle.wire.v2.Certificate
-	19, // 28: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
-	20, // 29: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
-	3,  // 30: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
-	3,  // 31: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
-	6,  // 32: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
-	7,  // 33: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
-	17, // 34: oracle.wire.v2.Record.ballot:type_name -> oracle.wire.v2.BallotProof
-	17, // 35: oracle.wire.v2.LogStart.restart_decision:type_name -> oracle.wire.v2.BallotProof
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	4,  // 1: oracle.wire.v2.Message.frozen:type_name -> oracle.wire.v2.Block
+	6,  // 2: oracle.wire.v2.Message.proposal:type_name -> oracle.wire.v2.Proposal
+	7,  // 3: oracle.wire.v2.Message.vote:type_name -> oracle.wire.v2.Vote
+	8,  // 4: oracle.wire.v2.Message.certificate:type_name -> oracle.wire.v2.Certificate
+	4,  // 5: oracle.wire.v2.Message.block_request:type_name -> oracle.wire.v2.Block
+	4,  // 6: oracle.wire.v2.Message.block:type_name -> oracle.wire.v2.Block
+	10, // 7: oracle.wire.v2.Message.sync_request:type_name -> oracle.wire.v2.SyncRequest
+	11, // 8: oracle.wire.v2.Message.sync_response:type_name -> oracle.wire.v2.SyncResponse
+	5,  // 9: oracle.wire.v2.Message.nomination:type_name -> oracle.wire.v2.Nomination
+	4,  // 10: oracle.wire.v2.Message.relay_request:type_name -> oracle.wire.v2.Block
+	9,  // 11: oracle.wire.v2.Message.partial_quorum:type_name -> oracle.wire.v2.PartialQuorum
+	13, // 12: oracle.wire.v2.Message.fence_answer:type_name -> oracle.wire.v2.FenceAnswer
+	14, // 13: oracle.wire.v2.Message.restart:type_name -> oracle.wire.v2.RestartMessage
+	18, // 14: oracle.wire.v2.Message.incarnation_proof:type_name -> oracle.wire.v2.BallotProof
+	8,  // 15: oracle.wire.v2.Message.base_certificate:type_name -> oracle.wire.v2.Certificate
+	2,  // 16: oracle.wire.v2.Message.clock_answer:type_name -> oracle.wire.v2.ClockAnswer
+	8,  // 17: oracle.wire.v2.Message.late_votes_answer:type_name -> oracle.wire.v2.Certificate
+	3,  // 18: oracle.wire.v2.Status.signing:type_name -> oracle.wire.v2.SigningStatus
+	4,  // 19: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
+	12, // 20: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
+	15, // 21: oracle.wire.v2.RestartMessage.entry:type_name -> oracle.wire.v2.Ballot
+	7,  // 22: oracle.wire.v2.RestartMessage.vote:type_name -> oracle.wire.v2.Vote
+	8,  // 23: oracle.wire.v2.RestartMessage.certificate:type_name -> oracle.wire.v2.Certificate
+	16, // 24: oracle.wire.v2.RestartMessage.proposal:type_name -> oracle.wire.v2.RestartProposal
+	17, // 25: oracle.wire.v2.RestartMessage.ballot_request:type_name -> oracle.wire.v2.BallotRequest
+	18, // 26: oracle.wire.v2.RestartMessage.ballot_proof:type_name -> oracle.wire.v2.BallotProof
+	15, // 27: oracle.wire.v2.RestartProposal.ballot:type_name -> oracle.wire.v2.Ballot
+	15, // 28: oracle.wire.v2.BallotProof.ballot:type_name -> oracle.wire.v2.Ballot
+	8,  // 29: oracle.wire.v2.BallotProof.certificate:type_name -> oracle.wire.v2.Certificate
+	20, // 30: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
+	21, // 31: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
+	4,  // 32: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
+	4,  // 33: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
+	7,  // 34: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
+	8,  // 35: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
+	18, // 36: oracle.wire.v2.Record.ballot:type_name -> oracle.wire.v2.BallotProof
+	18, // 37: oracle.wire.v2.LogStart.restart_decision:type_name -> oracle.wire.v2.BallotProof
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -2578,15 +2826,21 @@ func file_wire_proto_init() {
 		(*Message_IncarnationProof)(nil),
 		(*Message_BaseCertificateRequest)(nil),
 		(*Message_BaseCertificate)(nil),
+		(*Message_ClockRequest)(nil),
+		(*Message_ClockAnswer)(nil),
+		(*Message_Proposals)(nil),
+		(*Message_Absent)(nil),
+		(*Message_LateVotesRequest)(nil),
+		(*Message_LateVotesAnswer)(nil),
 	}
-	file_wire_proto_msgTypes[9].OneofWrappers = []any{
+	file_wire_proto_msgTypes[10].OneofWrappers = []any{
 		(*SyncRequest_LastRoundCount)(nil),
 		(*SyncRequest_LeafCount)(nil),
 		(*SyncRequest_CommitteeHash)(nil),
 		(*SyncRequest_HandoverOf)(nil),
 		(*SyncRequest_RestartsAfter)(nil),
 	}
-	file_wire_proto_msgTypes[13].OneofWrappers = []any{
+	file_wire_proto_msgTypes[14].OneofWrappers = []any{
 		(*RestartMessage_Entry)(nil),
 		(*RestartMessage_Vote)(nil),
 		(*RestartMessage_Certificate)(nil),
@@ -2594,7 +2848,7 @@ func file_wire_proto_init() {
 		(*RestartMessage_BallotRequest)(nil),
 		(*RestartMessage_BallotProof)(nil),
 	}
-	file_wire_proto_msgTypes[18].OneofWrappers = []any{
+	file_wire_proto_msgTypes[19].OneofWrappers = []any{
 		(*Record_Start)(nil),
 		(*Record_OwnCommit)(nil),
 		(*Record_Frozen)(nil),
@@ -2609,7 +2863,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

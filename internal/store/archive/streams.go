@@ -1,5 +1,5 @@
 // Package archive writes and reads the immutable, compressed files of old rounds and transcripts.
-// docs/storage.md describes the files, and journal/compression.md compares the codings.
+// docs/reference/storage.md describes the files, and journal/compression.md compares the codings.
 //
 // Each coding predicts a value from its predecessor, and sorts the mispredictions into streams of one kind each.
 // Zstandard then compresses every stream by itself.

@@ -34,6 +34,15 @@ func SyncAndEvict(path string, offset int64) error {
 	return errors.Join(file.Sync(), evictCleanPages(file, offset), file.Close())
 }
 
+// EvictFile drops the synced content of path from the page cache.
+func EvictFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(evictCleanPages(file, 0), file.Close())
+}
+
 // GetFreeBytes returns the space that an unprivileged process can use on the file system of path.
 func GetFreeBytes(path string) (uint64, error) {
 	var fileSystem syscall.Statfs_t

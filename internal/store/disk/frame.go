@@ -35,13 +35,14 @@ func AppendFrame(buffer []byte, parts ...[]byte) []byte {
 	return buffer
 }
 
-// WriteFrame writes the frame of payload without copying it.
-func WriteFrame(writer io.Writer, payload []byte) error {
-	if _, err := writer.Write(encodeFrameHeader(payload)); err != nil {
-		return err
+// WriteFrame writes the frame of the concatenated parts without copying them.
+func WriteFrame(writer io.Writer, parts ...[]byte) error {
+	for _, part := range append([][]byte{encodeFrameHeader(parts...)}, parts...) {
+		if _, err := writer.Write(part); err != nil {
+			return err
+		}
 	}
-	_, err := writer.Write(payload)
-	return err
+	return nil
 }
 
 func encodeFrameHeader(parts ...[]byte) []byte {

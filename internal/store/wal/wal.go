@@ -1,5 +1,5 @@
 // Package wal is a write-ahead log of opaque records. Append and Reset are atomic, and each costs
-// two synced writes on blocks that are already allocated.
+// two synced writes on blocks that are already allocated. Stage and StartSync keep that time from the caller.
 //
 // The log alternates between two slot files: Reset starts the next generation in the other one.
 // A third file holds the watermark, the end of the synced batches. It is synced after each batch,
@@ -10,12 +10,14 @@
 package wal
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"github.com/pico-markets/oracle/internal/store/disk"
@@ -57,6 +59,10 @@ type Log struct {
 	buffer []byte
 	// err is the first failed write, after which the state of the files is unknown.
 	err error
+	// backgroundWrite is that of StartSync. It owns the fields above until it ends.
+	backgroundWrite sync.WaitGroup
+	// staged records wait in memory for the next write.
+	staged [][]byte
 }
 
 // Create makes an intact log of records in dataDirectory. It fails if there is a log already.
@@ -100,21 +106,45 @@ func Open(dataDirectory string) (*Log, Recovery, error) {
 	return log, Recovery{Records: records}, nil
 }
 
-// Append adds records as one atomic batch, and returns once it is durable.
+// Append adds the staged records and records as one atomic batch, and returns once it is durable.
 func (l *Log) Append(records [][]byte) error {
-	switch {
-	case l.err != nil:
-		return l.err
-	case l.files == nil:
-		return ErrLost
-	case len(records) == 0:
-		return nil
+	records, err := l.takeBatch(records)
+	if err != nil || len(records) == 0 {
+		return err
 	}
 	return l.keepError(l.writeBatch(l.end, records))
 }
 
+// Stage keeps a copy of records in memory, for the next Append or StartSync. Reset and Close drop them.
+func (l *Log) Stage(records [][]byte) {
+	for _, record := range records {
+		l.staged = append(l.staged, bytes.Clone(record))
+	}
+}
+
+// StartSync appends the staged records in the background. The next write waits for that, and returns its error.
+func (l *Log) StartSync() error {
+	records, err := l.takeBatch(nil)
+	if err == nil && len(records) > 0 {
+		l.backgroundWrite.Go(func() { _ = l.keepError(l.writeBatch(l.end, records)) })
+	}
+	return err
+}
+
+// takeBatch waits until the log is idle, and returns the staged records followed by records.
+func (l *Log) takeBatch(records [][]byte) ([][]byte, error) {
+	l.backgroundWrite.Wait()
+	records, l.staged = append(l.staged, records...), nil
+	if l.err == nil && l.files == nil {
+		return nil, ErrLost
+	}
+	return records, l.err
+}
+
 // Reset atomically replaces the log's content with records, and returns once that is durable.
 func (l *Log) Reset(records [][]byte) error {
+	l.backgroundWrite.Wait()
+	l.staged = nil
 	if l.err != nil {
 		return l.err
 	}
@@ -130,6 +160,7 @@ func (l *Log) Reset(records [][]byte) error {
 
 // Close releases the files. Later writes fail.
 func (l *Log) Close() (err error) {
+	l.backgroundWrite.Wait()
 	for _, file := range l.files {
 		err = errors.Join(err, file.Close())
 	}

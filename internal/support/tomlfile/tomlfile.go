@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -51,6 +52,10 @@ func Decode(data []byte, value any) error {
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := invalid.Position()
+		// The decoder would name the first byte of a multibyte character as a character of its own.
+		if character, size := utf8.DecodeRune(sliceFromPosition(data, line, column)); size > 1 {
+			return fmt.Errorf("line %d, column %d: unexpected character %#U outside quotes", line, column, character)
+		}
 		if key := invalid.Key(); len(key) > 0 {
 			return fmt.Errorf("line %d, column %d: key %.80q: %w", line, column, strings.Join(key, "."), err)
 		}
@@ -61,6 +66,14 @@ func Decode(data []byte, value any) error {
 		return err
 	}
 	return checkKeyCase("", document, reflect.TypeOf(value))
+}
+
+// sliceFromPosition returns data from a line and a byte column on, both counted from 1.
+func sliceFromPosition(data []byte, line, column int) []byte {
+	for range line - 1 {
+		_, data, _ = bytes.Cut(data, []byte("\n"))
+	}
+	return data[min(max(column-1, 0), len(data)):]
 }
 
 // checkKeyCase rejects two keys that set one struct field. The decoder ignores their case, and keeps the last value.

@@ -40,6 +40,8 @@ func TestReadNamesFileLineAndKey(t *testing.T) {
 		"\nlimit = \"many\"":             `line 2, column 9: key "limit"`,
 		"[table]\ntimeout = 30":          `line 2, column 11: key "table.timeout": toml: "30" is not a quoted duration`,
 		"[table]\ntimeout = \"soon\"":    `line 2, column 11: key "table.timeout": toml: "soon" is not a quoted duration`,
+		"\nlimit =\u00a07":               "line 2, column 8: unexpected character U+00A0",
+		"name = \u201ca\u201d":           "line 1, column 8: unexpected character U+201C",
 		"name = \"a\"\nname = \"b\"":     "line 2",
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 )
 
@@ -14,6 +15,9 @@ const (
 	blockCount    = 40
 	portsPerBlock = 128
 )
+
+// fetchBlockedPorts are those among the blocks to which browsers and Node.js send no request (the Fetch standard's "bad ports").
+var fetchBlockedPorts = []int{2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697}
 
 // ReserveRange returns the first of 127 consecutive free ports, which no other test gets until t ends.
 // A listener on the preceding port is the lock.
@@ -37,6 +41,9 @@ func ReserveRange(t testing.TB) int {
 
 func isBlockFree(lockPort int) bool {
 	for port := lockPort + 1; port < lockPort+portsPerBlock; port++ {
+		if slices.Contains(fetchBlockedPorts, port) {
+			return false
+		}
 		listener, err := listen(port)
 		if err != nil || listener.Close() != nil {
 			return false

@@ -1,4 +1,4 @@
-"""A loopback network that is launched by docs/operations.md, with clients that record every answer."""
+"""A loopback network that is launched by docs/guides/operations.md, with clients that record every answer."""
 import collections, datetime, http.client, json, os, random, shutil, signal, subprocess, threading, time
 
 BINARY_DIRECTORY = os.environ["BINARY_DIRECTORY"]

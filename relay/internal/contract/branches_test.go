@@ -287,7 +287,7 @@ func TestOrphanOfAHandoverBaseDoesNotStopTheVerifier(t *testing.T) {
 		f.addRound(chaintest.Options{Approve: next})
 	}
 	lost := f.clone(t)
-	orphan, rival := lost.addRound(chaintest.Options{IsHandoverRefused: true}), f.clone(t).addRound(chaintest.Options{Round: 9})
+	orphan, conflicting := lost.addRound(chaintest.Options{IsHandoverRefused: true}), f.clone(t).addRound(chaintest.Options{Round: 9})
 	handover := f.addHandover(next)
 	tip := f.builder.Tip
 	handover.Certificate = f.builder.Restart(handover.Header.Round)
@@ -303,7 +303,7 @@ func TestOrphanOfAHandoverBaseDoesNotStopTheVerifier(t *testing.T) {
 	requireRevert(t, "UnknownRound", f.send(f.encodeAncestry(contract.SubmitAncestor, first, handover)))
 
 	// The restart explains neither another handover nor a round after it.
-	for _, evidence := range []*chain.Round{rival, lost.addRound(chaintest.Options{Round: 20})} {
+	for _, evidence := range []*chain.Round{conflicting, lost.addRound(chaintest.Options{Round: 20})} {
 		challenged, forked := f.clone(t), f.clone(t)
 		require.NoError(t, challenged.send(must(contract.EncodeChallenge(f.getSignedHeader(evidence)))))
 		challenged.requireStopped(contract.Forked)
@@ -373,10 +373,10 @@ func (f *fixture) encodeSummaries(first, second *chain.Round) []byte {
 
 func TestSummariesOfUpdatesProveAFork(t *testing.T) {
 	a, b := newBranches(t)
-	child, rival := a.addRound(chaintest.Options{}), b.addRound(chaintest.Options{Round: 4})
+	child, conflicting := a.addRound(chaintest.Options{}), b.addRound(chaintest.Options{Round: 4})
 	requireRevert(t, "NotFork", a.send(a.encodeSummaries(a.rounds[1], child)))
 	requireRevert(t, "OutdatedHeader", a.send(a.encodeSummaries(child, a.rounds[1])))
-	require.NoError(t, a.send(a.encodeSummaries(child, rival)))
+	require.NoError(t, a.send(a.encodeSummaries(child, conflicting)))
 	a.requireStopped(contract.Forked)
 }
 
@@ -418,4 +418,17 @@ func TestStoppedVerifierRefusesEveryCall(t *testing.T) {
 	} {
 		requireRevert(t, "Stopped", f.send(calldata))
 	}
+}
+
+// No real header would ever reach that incarnation, so none could prove the fork.
+func TestIncarnationAboveItsOwnRoundIsRefused(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	branch := f.clone(t)
+	forged := branch.addRestart(3)
+	forged.Header.Incarnation = 1 << 39
+	forged.Certificate = branch.builder.Certify(&forged.Header, chain.Finalize, 3)
+	requireRevert(t, "InvalidHeader", f.send(branch.encodeHistory(forged, f.rounds[0])))
+
+	require.NoError(t, f.submitUpdate(f.addPricedRound("100")))
+	f.requirePrice("100")
 }

@@ -132,6 +132,8 @@ func (p *planner) followChain(ctx context.Context, v *view) (due *action, isCurr
 	if err != nil {
 		return nil, false, markOracleError(err)
 	}
+	target.CertifiedHeader = new(*target.CertifiedHeader)
+	target.Certificate = p.source.FetchCertificate(ctx, &target.Header, target.Committee, target.Certificate)
 	calldata, err := contract.EncodeHandover(target, next)
 	due, err = newAction("handover", target.Round, calldata, err)
 	return due, false, err
@@ -183,7 +185,7 @@ func (p *planner) findUpdate(ctx context.Context, v *view) (*action, error) {
 	if !isAnyDue {
 		return nil, nil
 	}
-	update, err := v.latest.GetUpdate(pairs, evm.Options{IncludeKeys: v.state.MissingKeyCount > 0})
+	update, err := v.latest.FetchLateVotes(ctx).GetUpdate(pairs, evm.Options{IncludeKeys: v.state.MissingKeyCount > 0})
 	if err != nil {
 		return nil, markOracleError(err)
 	}

@@ -149,6 +149,6 @@ func TestEveryDocumentedMetricIsExported(t *testing.T) {
 	findNames := func(path string) []string {
 		return regexp.MustCompile(`oracle_relay_\w+`).FindAllString(string(must(os.ReadFile(evmtest.GetRepositoryPath(path)))), -1)
 	}
-	require.Subset(t, exported, append(findNames("docs/contracts.md"), findNames("deploy/relay-alerts.yml")...))
-	require.Subset(t, findNames("docs/contracts.md"), exported)
+	require.Subset(t, exported, append(findNames("docs/guides/contracts.md"), findNames("deploy/relay-alerts.yml")...))
+	require.Subset(t, findNames("docs/guides/contracts.md"), exported)
 }

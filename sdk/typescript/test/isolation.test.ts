@@ -191,7 +191,7 @@ test("a view skips the backlog of an endpoint that starts at an old round", asyn
   assert.equal(view.getLatestRound().round, 1000);
 });
 
-test("an average fails over from a lagging endpoint, and does not blame the current one", async (context) => {
+test("an average fails over from a lagging endpoint, and does not attribute the delay to the current one", async (context) => {
   const endpoints = [await startMockNode(context, [round1, round2]), await startMockNode(context, validChain)];
   const { client, errors } = createClient(endpoints, {
     checkpoint: await createCheckpoint(context, validChain),

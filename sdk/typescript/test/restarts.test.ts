@@ -118,6 +118,15 @@ test("a restart hides no fork", async (context) => {
   }
 });
 
+test("a restart that drops a verified handover is a fork, also if the same committee follows later", async (context) => {
+  const handover = signRound(base, 3, firstCommittee, { next: secondCommittee });
+  const verifiedChain = [round1, base, handover, ...extendChain(handover, secondCommittee, listRounds(4, 5))];
+  const laterHandover = signRound(base, 9, firstCommittee, { ...restart, next: secondCommittee });
+  const branch = [round1, base, laterHandover, ...extendChain(laterHandover, secondCommittee, listRounds(10, 14))];
+  const client = await resumeClient(context, verifiedChain, [await startMockNode(context, branch)], setClock(14));
+  await assert.rejects(client.getLatestRound(), ForkError);
+});
+
 test("an uncertified base that replaces the verified round is a truncation", { timeout }, async (context) => {
   for (const baseRound of [5, 6]) {
     const rival = signRound(base, baseRound, firstCommittee, { price: "666" });
@@ -276,4 +285,10 @@ test("an average calls the gap before an uncertified base unknown", async (conte
   const error = await client.getAverage("OLD-USD", getTimeMs(1), getTimeMs(9)).catch((cause: unknown) => cause);
   assert.ok(error instanceof GapError);
   assert.deepEqual(error.average.gaps, [{ fromMs: getTimeMs(2), toMs: getTimeMs(9), reason: "unknown" }]);
+});
+
+test("a round whose incarnation exceeds its number is unverifiable", async (context) => {
+  const forged = signRound(base, 9, firstCommittee, { header: { incarnation: 10 } });
+  const { client } = createClient([await startMockNode(context, [round1, base, forged])], { ...setClock(9), ...withoutRetries });
+  await assert.rejects(client.getLatestRound(), /has incarnation 10/);
 });

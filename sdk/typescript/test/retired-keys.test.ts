@@ -127,8 +127,8 @@ test("an honest endpoint that is slower than the hedge delay still exposes retir
 });
 
 test("an uncertified handover of another endpoint stops no read", async (context) => {
-  const lying = await startMockNode(context, [{ ...forgedHandover, certificate: round1.certificate }]);
-  const client = await resumeClient(context, [round1], [await startMockNode(context, authentic), lying], setClock(3001));
+  const faulty = await startMockNode(context, [{ ...forgedHandover, certificate: round1.certificate }]);
+  const client = await resumeClient(context, [round1], [await startMockNode(context, authentic), faulty], setClock(3001));
   assert.equal((await client.getLatestRound()).hash, latest.hash);
 });
 

@@ -5,7 +5,7 @@ import * as v from "valibot";
 import { Committee } from "../src/chain/committee.js";
 import { type CommitteeDocument, roundSchema } from "../src/chain/schema.js";
 import { encodeUpdate } from "../src/chain/update.js";
-import { forgePrices, round7, round8, thirdCommittee, validChain } from "./support/chain.js";
+import { forgePrices, genesis, removeLastSigner, round7, round8, thirdCommittee, validChain } from "./support/chain.js";
 import { createClient, startMockNode } from "./support/mock-node.js";
 
 interface UpdateVectors {
@@ -54,7 +54,7 @@ for (const [name, forged] of [
 ] as const) {
   test(`getUpdate takes another endpoint's answer after a wrong ${name}`, async (context) => {
     let forgedCount = 0;
-    const liar = await startMockNode(context, validChain, {
+    const faulty = await startMockNode(context, validChain, {
       intercept: ({ pathname, search }, response) => {
         if (pathname + search !== "/v1/rounds/7") return false;
         forgedCount++;
@@ -62,8 +62,49 @@ for (const [name, forged] of [
         return true;
       },
     });
-    const { client } = createClient([liar, await startMockNode(context, validChain)]);
+    const { client } = createClient([faulty, await startMockNode(context, validChain)]);
     assert.deepEqual(await client.getUpdate(["BTC-USD"], { round: 7 }), encodeUpdate(round7, committee, ["BTC-USD"], false));
     assert.equal(forgedCount, 1);
   });
 }
+
+const bareRound7 = removeLastSigner(round7, thirdCommittee);
+const forgedCertificate = { ...bareRound7.certificate, signers: "0f" };
+
+for (const [name, answers, expected] of [
+  ["adds the late votes beside a forged and a hung answer", [forgedCertificate, "hang", round7.certificate], round7],
+  ["keeps the certificate after invalid answers", [forgedCertificate, round8.certificate, {}], bareRound7],
+  ["keeps the certificate after a timeout", ["hang"], bareRound7],
+] as const) {
+  test(`getUpdate ${name}`, async (context) => {
+    const nodes = answers.map((answer) =>
+      startMockNode(context, validChain, {
+        intercept: ({ pathname, search }, response) => {
+          if (pathname + search === "/v1/rounds/7") response.end(JSON.stringify(bareRound7));
+          else if (pathname !== "/v1/rounds/7/certificate") return false;
+          else if (answer !== "hang") response.end(JSON.stringify(answer));
+          return true;
+        },
+      }),
+    );
+    const { client } = createClient(await Promise.all(nodes));
+    assert.deepEqual(await client.getUpdate(["BTC-USD"], { round: 7 }), encodeUpdate(expected, committee, ["BTC-USD"], false));
+  });
+}
+
+test("an endpoint that withholds the late votes does not make the latest update stale", async (context) => {
+  const bareRound8 = removeLastSigner(round8, thirdCommittee);
+  let requestedAtMs = Infinity;
+  const node = await startMockNode(context, validChain, {
+    intercept: ({ pathname, search }, response) => {
+      if (pathname + search === "/v1/rounds/8") response.end(JSON.stringify(bareRound8));
+      else if (pathname === "/v1/rounds/8/certificate") requestedAtMs = Date.now();
+      else return false;
+      return true;
+    },
+  });
+  // The client's clock advances only just before the unshortened timeout of 2 s, so a slow machine does not age the round.
+  const now = () => genesis.getSampleTimeMs(8) + (Date.now() - requestedAtMs > 1800 ? 1800 : 0);
+  const { client } = createClient([node], { now });
+  assert.deepEqual(await client.getUpdate(["BTC-USD"]), encodeUpdate(bareRound8, committee, ["BTC-USD"], false));
+});

@@ -12,6 +12,7 @@ import { formatInteger } from "./format.js";
  * @property {number} [fork_round]
  * @property {number} incarnation
  * @property {number} [last_orphan_round]
+ * @property {number} [proposal_count]
  * @property {boolean} stale
  * @property {number} latest_round
  * @property {number} latest_timestamp_ms
@@ -27,6 +28,9 @@ import { formatInteger } from "./format.js";
  * @property {number} max_clock_skew_ms
  * @property {string} network_id
  * @property {string} network_name
+ * @typedef {{id: string, state: string, expiry_round: number, edits: string[], edit_count: number, note?: string}} ProposedChange
+ * @typedef {ProposedChange & {proposers: string[], approvers: string[], approving_weight: number}} Proposal
+ * @typedef {{total_weight: number, quorum_weight: number, proposals: Proposal[], proposal_count: number}} ProposalList
  * @typedef {{members: {name: string, public_key: string, weight: number}[], pairs: string[]}} Committee
  * @typedef {Round & {committee: Committee, reveals: Reveals | undefined, byteCount: number}} Snapshot
  * @typedef {{incarnation: number, previous_round: number, timestamp_ms: number}} Restart The first header after one.
@@ -107,6 +111,9 @@ async function fetchJson(path, signal, timeoutMs) {
 
 /** @param {AbortSignal} signal */
 export const fetchStatus = async (signal) => /** @type {Status} */ (await fetchJson("status", signal));
+
+/** @param {AbortSignal} signal */
+export const fetchProposals = async (signal) => /** @type {ProposalList} */ (await fetchJson("proposals", signal));
 
 /** Returns the first restart after round `round`. @param {number} round @param {AbortSignal} signal */
 export async function fetchRestartAfter(round, signal) {

@@ -1,4 +1,4 @@
-// Decodes the codes of prices, bounds and evidence ages, as docs/formats.md specifies them.
+// Decodes the codes of prices, bounds and evidence ages, as docs/reference/formats.md specifies them.
 
 const MIN_MANTISSA = 10_000_000;
 const CODES_PER_EXPONENT = 90_000_000;

@@ -3,6 +3,7 @@ import { fetchHeldRound } from "./held-round.js";
 import { RoundNavigation } from "./navigation.js";
 import { NodeState, POLL_INTERVAL_MS } from "./node-state.js";
 import { Panels } from "./panels.js";
+import { ProposalPanel } from "./proposals.js";
 import { Resource } from "./resource.js";
 import { readSelection } from "./selection.js";
 import { renderHealth, renderIdentity } from "./summary.js";
@@ -21,6 +22,7 @@ const node = new NodeState(updatePage);
 const held = new Resource(updatePage);
 const navigation = new RoundNavigation();
 const panels = new Panels(node, updatePage);
+const proposalPanel = new ProposalPanel(updatePage);
 /** The round in the panels. It stays, under its own number, while the next selection loads. @type {Snapshot | undefined} */
 let shown;
 /** @type {string | undefined} */
@@ -67,6 +69,7 @@ function updatePage() {
     restartKey = newRestartKey;
     node.refreshRound();
     renderIdentity(status);
+    proposalPanel.update(status);
   }
 
   const nowMs = status?.time_ms ?? Date.now();

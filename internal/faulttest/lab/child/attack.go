@@ -66,7 +66,7 @@ func (a *attacker) addOccurrence(o *scenario.Occurrence) {
 		case string(byzantine.Skew):
 			a.frozen, a.current.SkewBps = nil, o.SkewBps
 		}
-		if name != scenario.LieAPI && !slices.Contains(a.current.Behaviors, behavior) {
+		if name != scenario.ForgeAPI && !slices.Contains(a.current.Behaviors, behavior) {
 			a.current.Behaviors = append(a.current.Behaviors, behavior)
 		}
 	}
@@ -97,9 +97,9 @@ func (a *attacker) countFiring(behavior byzantine.Behavior) {
 // wrapHandler applies lie_api.
 func (c *child) wrapHandler(handler http.Handler) http.Handler {
 	for _, o := range c.attacks {
-		if slices.Contains(o.Behaviors, scenario.LieAPI) {
+		if slices.Contains(o.Behaviors, scenario.ForgeAPI) {
 			isLying := func() bool { return o.IsActive(c.getElapsed()) }
-			handler = forger{c.home.Genesis.Committee, isLying, func() { c.countEffect(o, scenario.LieAPI) }}.wrapHandler(handler)
+			handler = forger{c.home.Genesis.Committee, isLying, func() { c.countEffect(o, scenario.ForgeAPI) }}.wrapHandler(handler)
 		}
 	}
 	return handler

@@ -41,12 +41,12 @@ func (a *Attack) buildPlan(own chain.MemberKey) (byzantine.Plan, error) {
 		return plan, fmt.Errorf("skew is %v bps, expected more than -10000", a.SkewBps)
 	}
 	for _, name := range a.Behaviors {
-		if name == scenario.LieAPI {
+		if name == scenario.ForgeAPI {
 			continue
 		}
 		behavior, err := byzantine.ParseBehavior(name)
 		if err != nil {
-			return plan, fmt.Errorf("%w or %s", err, scenario.LieAPI)
+			return plan, fmt.Errorf("%w or %s", err, scenario.ForgeAPI)
 		}
 		plan.Behaviors = append(plan.Behaviors, behavior)
 	}
@@ -121,8 +121,8 @@ func RunByzantine(ctx context.Context, homeDirectory string, attack Attack) (map
 	options := node.Options{NewMachine: func(member replica.Config, now replica.Instant) (replica.Machine, error) {
 		return byzantine.New(config, member, now)
 	}}
-	if slices.Contains(attack.Behaviors, scenario.LieAPI) {
-		options.WrapHandler = forger{h.Genesis.Committee, attack.isActive, func() { config.CountFiring(scenario.LieAPI) }}.wrapHandler
+	if slices.Contains(attack.Behaviors, scenario.ForgeAPI) {
+		options.WrapHandler = forger{h.Genesis.Committee, attack.isActive, func() { config.CountFiring(scenario.ForgeAPI) }}.wrapHandler
 	}
 	err = node.Run(ctx, h, options)
 	mutex.Lock()

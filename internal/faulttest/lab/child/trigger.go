@@ -64,9 +64,9 @@ func (t *trigger) Advance(now replica.Instant) *replica.Output {
 	}
 	t.withheld = nil
 	for _, event := range output.Events {
-		if event.Kind != replica.EventPulse && event.Kind != replica.EventDrop {
+		if event.Kind != replica.EventTickQuorum && event.Kind != replica.EventDrop {
 			// An event has no round if the member made its commit before a restart.
-			t.rounds[event.Height%2] = cmp.Or(event.Round, t.lastCommit.Round)
+			t.rounds[event.Height%2] = cmp.Or(event.Round, t.lastCommitRound)
 		}
 	}
 	for index, envelope := range output.Messages {

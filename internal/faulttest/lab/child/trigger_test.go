@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/check/proof"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
@@ -17,11 +18,15 @@ import (
 // scriptedMachine returns a fixed output as member 1.
 type scriptedMachine struct {
 	replica.Machine
-	output replica.Output
+	output      replica.Output
+	incarnation uint64
 }
 
-func (m *scriptedMachine) Advance(replica.Instant) *replica.Output { return new(m.output) }
-func (m *scriptedMachine) Status() replica.Status                  { return replica.Status{MemberIndex: 1} }
+func (m *scriptedMachine) Advance(replica.Instant) *replica.Output                 { return new(m.output) }
+func (m *scriptedMachine) Receive(replica.Instant, chain.MemberKey, *wire.Message) {}
+func (m *scriptedMachine) Status() replica.Status {
+	return replica.Status{MemberIndex: 1, Incarnation: m.incarnation}
+}
 
 // newTracer returns a tracer of output, and the directory of its history.
 func newTracer(t *testing.T, output replica.Output) (*tracer, string) {
@@ -75,9 +80,8 @@ func TestTracerFindsTheSaltInAnyMessage(t *testing.T) {
 		machine, directory := newTracer(t, replica.Output{Messages: messages,
 			Records: []*wire.Record{{Height: 1, Body: &wire.Record_OwnCommit{OwnCommit: &wire.OwnCommit{Commit: commit, Reveal: reveal}}}}})
 		machine.Advance(replica.Instant{})
-		recorded, err := history.ReadDirectories(directory)
-		require.NoError(t, err)
-		require.Equal(t, []any{1, []byte{1}}, []any{recorded.Reports[0].Node, recorded.Reports[0].Abstentions})
+		recorded := readTrace(t, directory)
+		require.Equal(t, []any{1, proof.Bytes{1}}, []any{recorded.Reports[0].Node, recorded.Reports[0].Abstentions})
 		require.Len(t, recorded.Steps, expectedCount)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pico-markets/oracle/check/record"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/p2p"
@@ -92,7 +93,7 @@ func (c *child) recordUsage(ctx context.Context) {
 func (c *child) readUsage() *history.Usage {
 	var resources syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &resources) // It fails only on an invalid argument.
-	usage := &history.Usage{Stamp: history.NewStamp(c.id, c.genesisTime), PID: os.Getpid(),
+	usage := &history.Usage{Stamp: record.NewStamp(c.id, c.genesisTime), PID: os.Getpid(),
 		CPUMicros: (resources.Utime.Nano() + resources.Stime.Nano()) / 1000, SentBytes: c.counters.sentBytes.Load()}
 	// The peak in Rusage includes that of the harness, from before exec. What /proc does not tell is reported as 0.
 	status, _ := os.ReadFile("/proc/self/status")

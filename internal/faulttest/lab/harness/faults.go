@@ -3,6 +3,7 @@ package harness
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -135,7 +136,8 @@ func (h *harness) rotateMember(ctx context.Context, o *scenario.Occurrence, n *n
 	}
 	for ctxtime.Sleep(ctx, statusPollInterval) {
 		var status schema.Status
-		if h.recorder.GetJSON(ctx, n.id, "/v1/status", statusTimeout, &status) == nil && status.State == string(replica.StateRetired) {
+		answer := h.recorder.GetStatus(ctx, statusTimeout, h.recorder.Nodes[n.id])
+		if json.Unmarshal([]byte(answer.Body), &status) == nil && status.State == string(replica.StateRetired) {
 			return n.stop(syscall.SIGTERM, history.Process{State: history.Retired}, nil)
 		}
 	}

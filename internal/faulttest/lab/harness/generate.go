@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/check/record"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
 	"github.com/pico-markets/oracle/internal/home"
@@ -193,4 +194,12 @@ func (h *harness) writeChildConfig() error {
 		config.Keys = append(config.Keys, member.PublicKey)
 	}
 	return jsonfile.Write(filepath.Join(h.DataDirectory, child.ConfigFileName), config, 0o644)
+}
+
+// listRecordNodes describes every node by ID. Each host is the recorder of its own nodes.
+func (h *harness) listRecordNodes() (nodes []record.Node) {
+	for id, node := range h.network.Manifest.Nodes {
+		nodes = append(nodes, record.Node{Name: node.Name, URL: node.APIURL, IsGateway: h.Plan.IsGateway(id), Recorder: h.getHost(id)})
+	}
+	return nodes
 }

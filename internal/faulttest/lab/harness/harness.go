@@ -16,10 +16,10 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/faulttest/inject"
-	"github.com/pico-markets/oracle/internal/faulttest/lab/check"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/clients"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
-	"github.com/pico-markets/oracle/internal/faulttest/lab/record"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/report"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/market"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
@@ -40,7 +40,7 @@ type Options struct {
 	Executable string
 	// OldProgram is the oracle binary that creates the homes and runs the nodes until the plan's upgrade.
 	OldProgram string
-	// DataDirectory gets the homes, logs and traces. OutputDirectory gets manifest.json and the history.
+	// DataDirectory gets the homes, logs and traces. OutputDirectory gets manifest.json, the history and the record.
 	DataDirectory, OutputDirectory string
 	// Hosts is empty for a run on this machine alone. Otherwise node i runs on Hosts[i % len(Hosts)],
 	// listens on the ports from FirstPort + 3i on, and GenesisTime is set.
@@ -65,7 +65,7 @@ type harness struct {
 	supervisor *devnet.Supervisor
 	scheduler  *inject.Scheduler
 	writer     *history.Writer
-	recorder   *record.Recorder
+	recorder   *clients.Recorder
 	// localIDs lists this host's nodes. nodes is indexed by ID, with nil for those of other hosts.
 	localIDs []int
 	nodes    []*node
@@ -73,7 +73,7 @@ type harness struct {
 	manifestMutex sync.Mutex
 }
 
-// Run executes the plan and writes the history. No child outlives it.
+// Run executes the plan and writes the history and the record. No child outlives it.
 func Run(ctx context.Context, options Options) error {
 	h := &harness{Options: options, nodes: make([]*node, options.Plan.NodeCount())}
 	for id := range h.nodes {
@@ -129,8 +129,16 @@ func (h *harness) execute(ctx context.Context, marketListener net.Listener) (err
 		return err
 	}
 	h.writer.Write(history.Event{Run: run})
-	h.recorder = record.NewRecorder(record.Config{Plan: h.Plan, Genesis: h.network.Genesis, Committees: h.committees,
-		APIURLs: h.listAPIURLs(), Writer: h.writer})
+	recordFile, err := os.Create(filepath.Join(h.OutputDirectory, history.RecordFileName))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, recordFile.Close()) }()
+	config := clients.Config{Plan: h.Plan, Genesis: h.network.Genesis, Committees: h.committees, Nodes: h.listRecordNodes()}
+	if h.recorder, err = clients.NewRecorder(config, recordFile); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, h.recorder.Writer.Close()) }()
 	marketCtx, stopMarket := context.WithCancel(ctx)
 	defer stopMarket()
 	// A market that fails shows as abstentions of every local validator.
@@ -183,11 +191,11 @@ func (h *harness) runSchedule(parent context.Context) error {
 }
 
 func (h *harness) runEngine(ctx context.Context) error {
-	book, err := check.GenerateBook(h.Plan, h.market, h.GenesisTime)
+	book, err := report.GenerateBook(h.Plan, h.market, h.GenesisTime)
 	if err != nil {
 		return err
 	}
-	return h.recorder.RunEngine(ctx, book)
+	return h.recorder.RunEngine(ctx, book, h.writer)
 }
 
 func (h *harness) writeManifest() error {
@@ -206,14 +214,14 @@ func (h *harness) countEffect(o *scenario.Occurrence, count uint64) {
 // auditRun fetches every served round again. Nodes that are down come back only if no other has a round.
 func (h *harness) auditRun(ctx context.Context) error {
 	rounds := h.selectOwnRounds(h.recorder.ListServedRounds())
-	nodes := h.listTruthfulNodes()
-	h.recorder.CollectEvidence(ctx, nodes)
+	nodes := h.listHonestNodes()
+	h.recorder.FetchEvidence(ctx, h.listRunningNodes())
 	if len(rounds) > 0 && len(nodes) > 0 {
 		if err := h.recorder.ReadFromGenesis(ctx, nodes); err != nil {
 			return err
 		}
-		rounds = h.recorder.AuditRounds(ctx, h.selectOwnRounds(h.recorder.ListServedRounds()), nodes)
-		h.recorder.AuditGaps(ctx, nodes)
+		rounds = h.recorder.FetchRounds(ctx, h.selectOwnRounds(h.recorder.ListServedRounds()), nodes)
+		h.recorder.FetchGaps(ctx, nodes)
 	}
 	for deadline := time.Now().Add(restartTimeout); len(rounds) > 0 && time.Now().Before(deadline); {
 		for _, id := range h.localIDs {
@@ -224,17 +232,21 @@ func (h *harness) auditRun(ctx context.Context) error {
 		if !ctxtime.Sleep(ctx, 2*time.Second) {
 			break
 		}
-		rounds = h.recorder.AuditRounds(ctx, rounds, h.listTruthfulNodes())
+		rounds = h.recorder.FetchRounds(ctx, rounds, h.listHonestNodes())
 	}
 	return nil
 }
 
-// listTruthfulNodes returns the running local nodes that serve no forgeries now.
-func (h *harness) listTruthfulNodes() []int {
-	at := time.Since(h.GenesisTime)
-	return slices.DeleteFunc(slices.Clone(h.localIDs), func(id int) bool {
-		return !h.nodes[id].IsRunning() || slices.ContainsFunc(h.Plan.Occurrences, func(o *scenario.Occurrence) bool {
-			return o.End > at && o.Selects(id) && slices.Contains(o.Behaviors, scenario.LieAPI)
+func (h *harness) listRunningNodes() []int {
+	return slices.DeleteFunc(slices.Clone(h.localIDs), func(id int) bool { return !h.nodes[id].IsRunning() })
+}
+
+// listHonestNodes returns the running local nodes whose answers the checker will not set aside as those of a Byzantine node.
+func (h *harness) listHonestNodes() []int {
+	attacks := h.Plan.FilterOccurrences(scenario.Byzantine)
+	return slices.DeleteFunc(h.listRunningNodes(), func(id int) bool {
+		return slices.ContainsFunc(attacks, func(o *scenario.Occurrence) bool {
+			return o.End > time.Since(h.GenesisTime)-report.HostClockTolerance && o.Selects(id)
 		})
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pico-markets/oracle/check/record"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/faulttest/inject"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
@@ -37,7 +38,7 @@ func newNode(h *harness, id int) *node {
 func (n *node) getManifestEntry() *devnet.Node { return &n.harness.network.Manifest.Nodes[n.id] }
 
 func (n *node) recordState(event history.Process) {
-	event.Stamp = history.NewStamp(n.id, n.harness.GenesisTime)
+	event.Stamp = record.NewStamp(n.id, n.harness.GenesisTime)
 	n.harness.writer.Write(history.Event{Process: &event})
 }
 
@@ -60,7 +61,7 @@ func (n *node) recordListening(process *devnet.Process) {
 			return
 		case <-time.After(listenPollInterval):
 		}
-		event := history.Process{Stamp: history.NewStamp(n.id, n.harness.GenesisTime), State: history.Listening}
+		event := history.Process{Stamp: record.NewStamp(n.id, n.harness.GenesisTime), State: history.Listening}
 		if conn, err := net.Dial("tcp", strings.TrimPrefix(n.getManifestEntry().APIURL, "http://")); err == nil {
 			_ = conn.Close()
 			n.harness.writer.Write(history.Event{Process: &event})

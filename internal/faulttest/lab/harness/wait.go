@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/pico-markets/oracle/check/record"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
@@ -23,7 +24,7 @@ func (h *harness) recordCPUWait(ctx context.Context, id int) {
 		h.manifestMutex.Unlock()
 		wait := readCPUWait(pid)
 		if pid == lastPID && wait > lastWait {
-			h.writer.Write(history.Event{CPUWait: &history.CPUWait{Stamp: history.Stamp{Node: id, At: at},
+			h.writer.Write(history.Event{CPUWait: &history.CPUWait{Stamp: record.Stamp{Node: id, At: at},
 				Ms: (wait - lastWait).Milliseconds()}})
 		}
 		lastPID, lastWait = pid, wait

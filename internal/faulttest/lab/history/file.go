@@ -13,12 +13,15 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/pico-markets/oracle/check/record"
 )
 
-// The names of a history in an output directory.
+// The names of a history and of its record in an output directory.
 const (
 	FileName           = "history.jsonl"
 	CompressedFileName = FileName + ".gz"
+	RecordFileName     = "clients.record"
 )
 
 const maxLineBytes = 64 << 20
@@ -92,26 +95,24 @@ func Concatenate(path string, sources []string) (err error) {
 	return nil
 }
 
-// History holds the events of one run by type. Those of one client or process keep their order.
+// History holds the events of one run by type. Those of one process keep their order.
 type History struct {
 	Runs      []*Run
 	Processes []*Process
 	Effects   []*Effect
-	Reports   []*Report
-	Steps     []*Step
+	Reports   []*record.Report
+	Steps     []*record.Step
 	Usages    []*Usage
 	CPUWaits  []*CPUWait
-	Receipts  []*Receipt
-	Reads     []*Read
-	Audits    []*Audit
-	Evidence  []*Evidence
-	Absences  []*Absence
 	Remargins []*Remargin
+	// Records holds what the clients of each of Runs saw.
+	Records []*record.Record
 }
 
-// ReadDirectories merges the histories in the given output directories.
-func ReadDirectories(directories ...string) (*History, error) {
-	h := new(History)
+// ReadDirectories merges the histories and the records in the given output directories.
+func ReadDirectories(directories ...string) (h *History, err error) {
+	h = new(History)
+	var recordPaths []string
 	for _, directory := range directories {
 		paths, _ := filepath.Glob(filepath.Join(directory, FileName+"*"))
 		if len(paths) == 0 {
@@ -120,8 +121,10 @@ func ReadDirectories(directories ...string) (*History, error) {
 		if err := h.readFile(paths[0]); err != nil {
 			return nil, fmt.Errorf("%s: %w", paths[0], err)
 		}
+		recordPaths = append(recordPaths, filepath.Join(directory, RecordFileName))
 	}
-	return h, nil
+	h.Records, err = record.ReadFiles(recordPaths...)
+	return h, err
 }
 
 func (h *History) readFile(path string) error {
@@ -162,11 +165,6 @@ func (h *History) Decode(reader io.Reader) error {
 		appendIfSet(&h.Steps, e.Step)
 		appendIfSet(&h.Usages, e.Usage)
 		appendIfSet(&h.CPUWaits, e.CPUWait)
-		appendIfSet(&h.Receipts, e.Receipt)
-		appendIfSet(&h.Reads, e.Read)
-		appendIfSet(&h.Audits, e.Audit)
-		appendIfSet(&h.Evidence, e.Evidence)
-		appendIfSet(&h.Absences, e.Absence)
 		appendIfSet(&h.Remargins, e.Remargin)
 	}
 	return scanner.Err()
@@ -178,21 +176,30 @@ func appendIfSet[T any](list *[]*T, event *T) {
 	}
 }
 
-// SubtractOffsets moves the stamp of each event back by the offset of its node.
-func (h *History) SubtractOffsets(offsets map[int]time.Duration) {
-	subtractOffsets(h.Processes, offsets)
-	subtractOffsets(h.Reports, offsets)
-	subtractOffsets(h.Steps, offsets)
-	subtractOffsets(h.Usages, offsets)
-	subtractOffsets(h.Receipts, offsets)
-	subtractOffsets(h.Reads, offsets)
+// SubtractOffsets moves the times of each host's history and record back by the offset of that host, by its Run.HostIndex.
+// h must have one record for each run. The end of the run and the rounds that were fetched after it keep their times.
+func (h *History) SubtractOffsets(hostOffsets map[int]time.Duration) {
+	nodeOffsets := map[int]time.Duration{}
+	for index, run := range h.Runs {
+		offset := hostOffsets[run.HostIndex]
+		for _, node := range run.Nodes {
+			nodeOffsets[node] = offset
+		}
+		for _, event := range h.Records[index].Events {
+			if offset != 0 && event.Kind != record.End && event.Kind != record.Numbered {
+				event.SetTimes(event.GetSentTime().Add(-offset), event.GetReceivedTime().Add(-offset))
+			}
+		}
+	}
+	subtractOffsets(h.Processes, nodeOffsets)
+	subtractOffsets(h.Reports, nodeOffsets)
+	subtractOffsets(h.Steps, nodeOffsets)
+	subtractOffsets(h.Usages, nodeOffsets)
 }
 
-func (s *Stamp) getStamp() *Stamp { return s }
-
-func subtractOffsets[T interface{ getStamp() *Stamp }](events []T, offsets map[int]time.Duration) {
+func subtractOffsets[T interface{ GetStamp() *record.Stamp }](events []T, offsets map[int]time.Duration) {
 	for _, event := range events {
-		stamp := event.getStamp()
+		stamp := event.GetStamp()
 		stamp.At -= offsets[stamp.Node]
 	}
 }

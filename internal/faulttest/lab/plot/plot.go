@@ -7,7 +7,7 @@ import (
 	"html"
 	"math"
 
-	"github.com/pico-markets/oracle/internal/faulttest/lab/check"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/report"
 )
 
 const (
@@ -27,20 +27,20 @@ type canvas struct {
 }
 
 // Draw returns the SVG document.
-func Draw(title string, report *check.Report) []byte {
-	ageStep := chooseStep(max(1, report.PriceAgeMs.Max), maxTickCount/2)
-	c := &canvas{roundCount: len(report.Rounds), maxAgeMs: ageStep * (math.Floor(report.PriceAgeMs.Max/ageStep) + 1)}
+func Draw(title string, result *report.Report) []byte {
+	ageStep := chooseStep(max(1, result.PriceAgeMs.Max), maxTickCount/2)
+	c := &canvas{roundCount: len(result.Rounds), maxAgeMs: ageStep * (math.Floor(result.PriceAgeMs.Max/ageStep) + 1)}
 	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" width="1000" height="%.0f"`+
 		` font-family="DejaVu Sans, sans-serif" font-size="12">`+"\n",
-		laneTop+laneHeight*float64(len(report.Faults))+10)
-	c.drawRectangle(0, 0, 1000, laneTop+laneHeight*float64(len(report.Faults))+10, "white")
+		laneTop+laneHeight*float64(len(result.Faults))+10)
+	c.drawRectangle(0, 0, 1000, laneTop+laneHeight*float64(len(result.Faults))+10, "white")
 	c.drawText(left, 20, "start", "black", title+": price age by round")
 	for index, entry := range [][2]string{{medianColor, "median node"}, {maxColor, "slowest node"}, {skipColor, "not published"},
 		{lateColor, "no steady quorum"}, {missColor, "violation"}} {
 		c.drawRectangle(left+140*float64(index), 30, 10, 10, entry[0])
 		c.drawText(left+140*float64(index)+14, 39, "start", "black", entry[1])
 	}
-	c.drawFaults(report.Faults)
+	c.drawFaults(result.Faults)
 	for age := 0.0; age <= c.maxAgeMs; age += ageStep {
 		c.drawRectangle(left, c.getY(age), right-left, 1, "#d0d7de")
 		c.drawText(left-8, c.getY(age)+4, "end", "black", fmt.Sprintf("%.0f ms", age))
@@ -49,7 +49,7 @@ func Draw(title string, report *check.Report) []byte {
 		c.drawText(c.getX(round), bottom+30, "middle", "black", fmt.Sprintf("%.0f", round))
 	}
 	c.drawText(left-30, bottom+30, "end", "black", "round")
-	c.drawRounds(report)
+	c.drawRounds(result)
 	c.WriteString("</svg>\n")
 	return c.Bytes()
 }
@@ -80,7 +80,7 @@ func (c *canvas) drawText(x, y float64, anchor, color, text string) {
 }
 
 // drawFaults gives each fault a lane below the axis, and shades the plot while any is in force.
-func (c *canvas) drawFaults(faults []check.FaultRow) {
+func (c *canvas) drawFaults(faults []report.FaultRow) {
 	for index, fault := range faults {
 		y := laneTop + laneHeight*float64(index)
 		c.drawText(left-8, y+10, "end", faultColor, fmt.Sprintf("fault[%d] %s", index, fault.Kind))
@@ -93,9 +93,9 @@ func (c *canvas) drawFaults(faults []check.FaultRow) {
 	}
 }
 
-func (c *canvas) drawRounds(report *check.Report) {
+func (c *canvas) drawRounds(result *report.Report) {
 	radius := min(3, max(1, 300/float64(c.roundCount)))
-	for _, row := range report.Rounds {
+	for _, row := range result.Rounds {
 		x := c.getX(float64(row.Round))
 		if !row.Published {
 			c.drawRectangle(x-radius, bottom+3, 2*radius, 6, skipColor)
@@ -107,7 +107,7 @@ func (c *canvas) drawRounds(report *check.Report) {
 			fmt.Fprintf(c, `<circle cx="%.1f" cy="%.1f" r="%.1f" fill="%s"/>`+"\n", x, c.getY(row.PriceAgeMs.P50), radius, medianColor)
 		}
 	}
-	for _, violation := range report.Violations {
+	for _, violation := range result.Violations {
 		c.drawRectangle(c.getX(float64(violation.Round))-radius, bottom+10, 2*radius, 6, missColor)
 	}
 }

@@ -6,14 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/internal/faulttest/lab/check"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/report"
 )
 
 func TestDrawPlacesRoundsAndEscapesTheTitle(t *testing.T) {
-	age := check.Distribution{P50: 400, Max: 900, Count: 2}
-	report := &check.Report{PriceAgeMs: age,
-		Rounds: []check.RoundRow{{Round: 1, Published: true, PriceAgeMs: age}, {Round: 2}, {Round: 3, Published: true}},
-		Faults: []check.FaultRow{{Kind: "pause", Spans: [][2]float64{{1.5, 2.5}}}}}
+	age := report.Distribution{P50: 400, Max: 900, Count: 2}
+	report := &report.Report{PriceAgeMs: age,
+		Rounds: []report.RoundRow{{Round: 1, Published: true, PriceAgeMs: age}, {Round: 2}, {Round: 3, Published: true}},
+		Faults: []report.FaultRow{{Kind: "pause", Spans: [][2]float64{{1.5, 2.5}}}}}
 	var document struct {
 		Texts   []string `xml:"text"`
 		Circles []struct {

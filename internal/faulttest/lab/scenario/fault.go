@@ -54,8 +54,8 @@ const (
 
 // The Byzantine behaviors in addition to those of package byzantine.
 const (
-	// LieAPI serves forged rounds to clients.
-	LieAPI = "lie_api"
+	// ForgeAPI serves forged rounds to clients.
+	ForgeAPI = "lie_api"
 	// ReportFrozen reports the true prices of the instant at which the fault started.
 	ReportFrozen = "report_frozen"
 )
@@ -229,8 +229,8 @@ func (f *Fault) checkKeys(table map[string]any, kinds map[string]KeySet) error {
 
 func (f *Fault) checkKindValues() error {
 	for index, name := range f.Behaviors {
-		if _, err := byzantine.ParseBehavior(name); err != nil && name != LieAPI && name != ReportFrozen {
-			return fmt.Errorf("behaviors[%d]: %w, %s or %s", index, err, LieAPI, ReportFrozen)
+		if _, err := byzantine.ParseBehavior(name); err != nil && name != ForgeAPI && name != ReportFrozen {
+			return fmt.Errorf("behaviors[%d]: %w, %s or %s", index, err, ForgeAPI, ReportFrozen)
 		}
 	}
 	switch f.Kind {

@@ -220,8 +220,8 @@ func (p *Plan) resolveSelectors(o *Occurrence) (err error) {
 			return fmt.Errorf("select: a gateway sends no %s, so after never triggers", o.After)
 		}
 	case Byzantine:
-		if p.IsGateway(slices.Max(o.Nodes)) && !slices.Contains(o.Behaviors, LieAPI) {
-			return fmt.Errorf("select: the only behavior of a gateway is %s", LieAPI)
+		if p.IsGateway(slices.Max(o.Nodes)) && !slices.Contains(o.Behaviors, ForgeAPI) {
+			return fmt.Errorf("select: the only behavior of a gateway is %s", ForgeAPI)
 		}
 	}
 	return nil
@@ -270,7 +270,7 @@ func (p *Plan) planRotation(o *Occurrence, current *Committee) error {
 		return fmt.Errorf("select: replaces %d members, and %d of network.standby_validators are unused", len(o.Nodes),
 			p.ValidatorCount()-p.nextStandby)
 	}
-	schedule := chain.Genesis{EpochRounds: uint64(p.Network.EpochRounds)}
+	schedule := chain.Genesis{PeriodMs: p.Network.Period.Milliseconds(), EpochRounds: uint64(p.Network.EpochRounds)}
 	approvalRound := max(current.FirstRound, int(o.Start/p.Network.Period.Duration)+1)
 	next := &Committee{Members: slices.Clone(current.Members), Weights: slices.Clone(current.Weights),
 		FirstRound: int(schedule.ActivationRound(uint64(approvalRound)))}

@@ -10,16 +10,21 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// MinJumpRounds is the lag from which a node takes the newest round first, and fetches the rounds before it afterwards.
-const MinJumpRounds = 128
+const (
+	// MinJumpRounds is the lag from which a node takes the newest round first, and fetches the rounds before it afterwards.
+	MinJumpRounds = 128
+	// MinFallbackRounds replaces it if members of quorum weight lack the next round.
+	MinFallbackRounds = 2
+)
 
 // Jump leads from a tip to a much later round, without the rounds in between.
 type Jump struct {
 	// Handovers are all those between the tip and Round, in order.
 	Handovers []chain.CertifiedHeader
 	Round     *chain.Round
-	// Proof shows the tip in the history of Round.
-	Proof chain.HistoryProof
+	// Proof shows the tip in the history of Round, unless IsUnproven.
+	Proof      chain.HistoryProof
+	IsUnproven bool
 }
 
 // JumpRange holds the lowest and the highest height to which a node jumps. The zero value contains no round.
@@ -66,7 +71,8 @@ func VerifyHandovers(
 	return nil
 }
 
-// VerifyRound checks that Round is certified and descends from tip. Handovers must have passed VerifyHandovers after tip.
+// VerifyRound checks that Round is certified, and that Proof leads to tip.
+// Handovers must have passed VerifyHandovers after tip.
 func (j *Jump) VerifyRound(verifier chain.Verifier, tip *chain.Header, getCommittee func(chain.Hash) (*chain.Committee, error)) error {
 	last := tip
 	if count := len(j.Handovers); count > 0 {
@@ -79,26 +85,28 @@ func (j *Jump) VerifyRound(verifier chain.Verifier, tip *chain.Header, getCommit
 	if err != nil {
 		return err
 	}
-	_, err = j.Round.Header.VerifyAncestor(tip, j.Proof)
+	if !j.IsUnproven {
+		_, err = j.Round.Header.VerifyAncestor(tip, j.Proof)
+	}
 	return errors.Join(err, j.Round.CheckResults(committee))
 }
 
 // verifyJump checks a jump that answers a request for height. The result is empty if the tip has moved since that request.
 func (c Chain) verifyJump(response *wire.SyncResponse, decoded *Response, height uint64) (result Result, err error) {
-	const hashSize = len(chain.Hash{})
-	tip, jump, proof := c.Tip.Header, &Jump{Round: decoded.Rounds[0]}, response.GetJumpProof()
+	tip, jump := c.Tip.Header, &Jump{Round: decoded.Rounds[0], IsUnproven: response.GetIsUnprovenJump()}
 	if height != tip.Height+2 {
 		return Result{}, nil
 	}
-	if !c.JumpRange.Contains(jump.Round) {
+	if !c.JumpRange.Contains(jump.Round) || c.isDropped(jump.Round) {
 		return Result{}, fmt.Errorf("round %d is no target of a jump from height %d", jump.Round.Header.Round, tip.Height)
 	}
-	if len(proof)%hashSize != 0 || len(proof) > hashSize*(chain.MaxFrontierLength+1) {
-		return Result{}, fmt.Errorf("the proof of a jump has %d bytes", len(proof))
+	if !jump.IsUnproven {
+		jump.Proof, err = decodeJumpProof(response.GetJumpProof())
+	} else if !c.AcceptsUnprovenJump {
+		err = errors.New("the jump has no proof, and its request required one")
 	}
-	jump.Proof.Leaf = chain.Hash(proof)
-	for hash := range slices.Chunk(proof[hashSize:], hashSize) {
-		jump.Proof.Path = append(jump.Proof.Path, chain.Hash(hash))
+	if err != nil {
+		return Result{}, err
 	}
 	if jump.Handovers, err = DecodeHeaders(response); err != nil {
 		return Result{}, err
@@ -122,6 +130,22 @@ func (c Chain) verifyJump(response *wire.SyncResponse, decoded *Response, height
 		result.JumpCommittees = append(result.JumpCommittees, committee)
 	}
 	return result, nil
+}
+
+func decodeJumpProof(encoded []byte) (proof chain.HistoryProof, _ error) {
+	const hashSize = len(chain.Hash{})
+	if len(encoded)%hashSize != 0 || len(encoded) > hashSize*(chain.MaxFrontierLength+1) {
+		return proof, fmt.Errorf("the proof of a jump has %d bytes", len(encoded))
+	}
+	proof.Leaf = chain.Hash(encoded)
+	for hash := range slices.Chunk(encoded[hashSize:], hashSize) {
+		proof.Path = append(proof.Path, chain.Hash(hash))
+	}
+	return proof, nil
+}
+
+func isJump(response *wire.SyncResponse) bool {
+	return len(response.GetJumpProof()) > 0 || response.GetIsUnprovenJump()
 }
 
 // verifyInNextTerm checks that header can descend from last, and that the committee which last names has signed it.

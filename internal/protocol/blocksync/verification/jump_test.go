@@ -217,3 +217,28 @@ func TestRepairAcceptsNoJump(t *testing.T) {
 	_, err := DecodeResponse(response, f.known.Tip.Header.Height+2)
 	require.ErrorContains(t, err, "starts at height")
 }
+
+func TestUnprovenJumpNeedsEverythingButTheProof(t *testing.T) {
+	for expectedText, change := range map[string]func(*jumpFixture){
+		"":                       func(*jumpFixture) {},
+		"has no proof":           func(f *jumpFixture) { f.known.AcceptsUnprovenJump = false },
+		"is no target of a jump": func(f *jumpFixture) { f.known.Tip.Incarnation++ },
+		"invalid signature":      func(f *jumpFixture) { f.target.Certificate = f.rounds[len(f.rounds)-2].Certificate },
+		"results_root":           func(f *jumpFixture) { f.target.Results = f.rounds[0].Results },
+		"committee":              func(f *jumpFixture) { f.handovers = f.handovers[:1] },
+	} {
+		f := newJumpFixture(t)
+		f.known.AcceptsUnprovenJump = true
+		change(f)
+		response := f.buildResponse()
+		response.JumpProof, response.IsUnprovenJump = nil, true
+		result, err := f.known.VerifyResponse(response, f.known.Tip.Header.Height+2)
+		if expectedText != "" {
+			require.ErrorContains(t, err, expectedText)
+			continue
+		}
+		require.NoError(t, err)
+		require.True(t, result.Jump.IsUnproven)
+		require.Equal(t, f.target.Encode(), result.Jump.Round.Encode())
+	}
+}

@@ -36,7 +36,7 @@ func DecodeResponse(response *wire.SyncResponse, height uint64) (*Response, erro
 		}
 		rounds[index] = round
 	}
-	if isJump := len(response.GetJumpProof()) > 0 && !response.GetIsRepair(); rounds[0].Header.Height != height && !isJump {
+	if rounds[0].Header.Height != height && (!isJump(response) || response.GetIsRepair()) {
 		return nil, fmt.Errorf("sync response starts at height %d, expected %d", rounds[0].Header.Height, height)
 	}
 
@@ -86,6 +86,8 @@ type Chain struct {
 	// GetCommittee returns a document that is already held, or nil.
 	GetCommittee func(chain.Hash) *chain.Committee
 	JumpRange    JumpRange
+	// AcceptsUnprovenJump lets a Result have a Jump with IsUnproven.
+	AcceptsUnprovenJump bool
 }
 
 // Round is a verified successor. Transcript and Pending are nil if the response lacks them.
@@ -113,7 +115,7 @@ func (c Chain) VerifyResponse(response *wire.SyncResponse, height uint64) (Resul
 		return Result{}, err
 	}
 
-	if len(response.GetJumpProof()) > 0 {
+	if isJump(response) {
 		return c.verifyJump(response, decoded, height)
 	}
 

@@ -63,6 +63,13 @@ func (s Situation) isFenced(member int, status *wire.SigningStatus) bool {
 	}
 }
 
+// mayNeedRestart is false only if no member is fenced, no peer requests a restart, and no member has entered one.
+func (s Situation) mayNeedRestart() bool {
+	claims := &s.Members.Claims
+	return s.Own.GetIsFenced() || s.Own.GetEnteredRestart() != 0 || claims.IsAnyFenced || claims.MaxFence >= s.Stamp ||
+		claims.MaxRestart != 0
+}
+
 // ClassifyMembers divides the connected members, with this one, by whether they may sign in the open instance.
 // A status of another committee is only late after a handover, so its member counts as a signer.
 func (s Situation) ClassifyMembers() (signers, fenced chain.Bitmap) {
@@ -129,6 +136,11 @@ func (r *Requester) Advance(s Situation, clock Clock) uint64 {
 		r.Requested = 0
 	}
 	if minRestart == 0 {
+		return 0
+	}
+
+	if r.Requested == 0 && !s.mayNeedRestart() {
+		r.stalledSince, r.quorumAt = 0, 0
 		return 0
 	}
 

@@ -1,4 +1,4 @@
-// The compact results of a stream. docs/api.md specifies the coding.
+// The compact results of a stream. docs/reference/api.md specifies the coding.
 import { createView } from "@noble/hashes/utils.js";
 import { Inflate } from "fflate";
 import { type Signal, yieldToEventLoop } from "../util/cancellation.js";

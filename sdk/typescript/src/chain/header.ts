@@ -86,6 +86,8 @@ export function verifyCertificate(header: CertifiedHeader, committee: Committee)
   if (kind !== "finalize" && kind !== "restart" && !hasFastFinality) {
     throw new UnverifiableError(`round ${header.round} is not final with a ${kind} certificate of view ${view}`);
   }
+  if (header.incarnation > header.round)
+    throw new UnverifiableError(`round ${header.round} has incarnation ${header.incarnation}, expected at most its round`);
   if (kind === "restart" ? incarnation <= header.round : incarnation > 0)
     throw new UnverifiableError(`round ${header.round} has a ${kind} certificate with incarnation ${incarnation}`);
   if (

@@ -114,7 +114,7 @@ export const headerSchema = v.object({
   history_root: v.optional(hashSchema, FORMAT_1_DEFAULTS.history_root),
 });
 
-const certificateSchema = v.object({
+export const certificateSchema = v.object({
   kind: v.picklist(["notarize", "nullify", "finalize", "restart"]),
   view: defineInteger(0, 2 ** 32 - 1),
   signature: defineHex(48),

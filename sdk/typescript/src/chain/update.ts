@@ -1,4 +1,4 @@
-// Encodes the argument of a PriceVerifier's updatePrices, as docs/contracts.md specifies it.
+// Encodes the argument of a PriceVerifier's updatePrices, as docs/guides/contracts.md specifies it.
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { NotListedError } from "../util/errors.js";

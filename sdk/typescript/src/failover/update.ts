@@ -3,6 +3,7 @@ import { encodeUpdate, type Update } from "../chain/update.js";
 import { fetchRound } from "../transport/routes.js";
 import type { Signal } from "../util/cancellation.js";
 import { UnverifiableError } from "../util/errors.js";
+import { addLateVotes } from "./late-votes.js";
 import type { Reader } from "./reader.js";
 
 /** Verifies the header first, and then fetches the whole round with its certificate, which a snapshot does not keep. */
@@ -24,6 +25,9 @@ export async function readUpdate(
     verifyResults(round, committee, undefined);
     return { round, committee };
   });
+  // An endpoint that does not answer must not make the latest round stale.
+  const remainingMs = selector === "latest" ? reader.verifier.trust.genesis.maxAgeMs - snapshot.ageMs : Infinity;
+  const withLateVotes = await addLateVotes(reader, round, committee, Math.max(0, remainingMs / 2), signal);
   if (selector === "latest") snapshot.checkAge();
-  return encodeUpdate(round, committee, pairs, includeKeys);
+  return encodeUpdate(withLateVotes, committee, pairs, includeKeys);
 }

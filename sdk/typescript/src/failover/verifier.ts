@@ -307,12 +307,14 @@ export class Verifier {
     if (Math.max(first.incarnation, first.certificate.incarnation ?? 0) > trusted.round) {
       // A later restart must not hide a fork, so the new chain must call the checkpoint's round unknown.
       const successor = await this.#readFirstHeader(trusted.round, next, source);
+      // Another committee shows that the restart has dropped a handover, and that is a fork.
+      if (successor.committee_hash !== trusted.next_committee_hash) return this.trust.raiseFork(trusted, next.header, reason);
       if (successor.incarnation > trusted.round)
         return new TruncatedError(successor.previous_round, successor.incarnation, trusted.round);
       // The kind of a rival's certificate decides between a truncation and a fork.
       const { certificate } = successor;
       if (certificate !== undefined) await this.certificates.verifyLink({ ...successor, certificate }, source);
-      if (certificate?.incarnation && successor.committee_hash === trusted.next_committee_hash && !isHandover(successor))
+      if (certificate?.incarnation && !isHandover(successor))
         return new TruncatedError(successor.previous_round, certificate.incarnation, trusted.round);
     }
     return this.trust.raiseFork(trusted, next.header, reason);

@@ -75,6 +75,9 @@ export async function fetchHandovers({ endpoint, signal }: Source, hash: string)
 export const fetchCommittee = ({ endpoint, signal }: Source, hash: string) =>
   endpoint.getJson(schema.committeeSchema, { path: `committees/${hash}`, maxLength: MAX_JSON_LENGTH }, signal);
 
+export const fetchCertificate = ({ endpoint, signal }: Source, round: number) =>
+  endpoint.getJson(schema.certificateSchema, { path: `rounds/${round}/certificate` }, signal);
+
 export const fetchHistoryProof = ({ endpoint, signal }: Source, treeSize: number, index: number) =>
   endpoint.getJson(schema.historyProofSchema, { path: `history/${treeSize}/${index}` }, signal);
 

@@ -1,4 +1,4 @@
-// Decodes bounds as docs/formats.md specifies, with decimal arithmetic that the SDK's encoder does not use.
+// Decodes bounds as docs/reference/formats.md specifies, with decimal arithmetic that the SDK's encoder does not use.
 import { Decimal } from "decimal.js";
 import { ExactDecimal } from "../../src/chain/decimal.js";
 import type { PairResult } from "../../src/chain/schema.js";

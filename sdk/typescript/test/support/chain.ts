@@ -98,6 +98,14 @@ function certifyHeader(header: Header, vote: Omit<Round["certificate"], "signatu
   };
 }
 
+/** Returns `round` with a certificate that lacks the last member. */
+export function removeLastSigner(round: Round, committee: TestCommittee): Round {
+  // The four secrets are consecutive.
+  const lastSecret = (committee.aggregateSecret + 6) / 4;
+  const quorum = { ...committee, aggregateSecret: committee.aggregateSecret - lastSecret };
+  return { ...round, certificate: { ...certifyHeader(round, round.certificate, quorum), signers: "07" } };
+}
+
 function createResult(parent: Header, pair: string, price: string | null, formatVersion: number): PairResult {
   if (price !== null) {
     const bounds = { estimate: price, lower_bound: price, upper_bound: price, evidence_age_ms: 0 };

@@ -82,10 +82,12 @@ export async function startDevnet(context: TestContext, flags: string, release?:
     manifest.nodes.find((node) => node.name === name) ?? assert.fail(`manifest has no node ${name}`);
   const approveChange = async (...changes: string[]) => {
     const proposalFile = join(directory, `proposal-${Date.now()}.json`);
-    await runCommand("committee", "propose", "--home", getNode("validator-0").home_directory, "--out", proposalFile, ...changes);
-    // Each approval of a pair without a source waits for a timeout.
+    const proposerHome = getNode("validator-0").home_directory;
+    // The added pairs have no sources. Earlier releases lack the flag, and add no pair here.
+    const force = changes.includes("--add-pair") ? ["--force"] : [];
+    await runCommand("committee", "propose", ...force, "--home", proposerHome, "--out", proposalFile, ...changes);
     const homeDirectories = [0, 1, 2].map((id) => getNode(`validator-${id}`).home_directory);
-    await Promise.all(homeDirectories.map((home) => runCommand("committee", "approve", proposalFile, "--home", home)));
+    await Promise.all(homeDirectories.map((home) => runCommand("committee", "approve", ...force, proposalFile, "--home", home)));
   };
   return { directory, genesisFile: manifest.genesis_file, getNode, resume, runCommand, approveChange };
 }

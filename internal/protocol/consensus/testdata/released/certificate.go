@@ -13,7 +13,7 @@ func (i *Instance) ReceiveCertificate(member int, message *wire.Certificate) {
 		i.config.Effects.ReportDrop(wire.DropMalformed)
 	case !i.needsCertificate(certificate.Kind, certificate.View):
 	case i.config.Offenders.Has(member):
-		i.config.Effects.ReportDrop(wire.DropOffender)
+		i.config.Effects.ReportDrop(wire.DropExcludedMember)
 	case !i.verifyCertificate(certificate, blockHash):
 		i.markOffender(member)
 	default:

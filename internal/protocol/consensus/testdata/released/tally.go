@@ -104,7 +104,7 @@ func (i *Instance) ReceiveVote(member int, message *wire.Vote) {
 	case !ok:
 		i.config.Effects.ReportDrop(wire.DropMalformed)
 	case i.config.Offenders.Has(member):
-		i.config.Effects.ReportDrop(wire.DropOffender)
+		i.config.Effects.ReportDrop(wire.DropExcludedMember)
 	case vote.View < i.getFirstView():
 		i.config.Effects.ReportDrop(wire.DropOld)
 	case vote.View > i.view+ViewWindow:

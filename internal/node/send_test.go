@@ -1,0 +1,31 @@
+package node
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+func TestOnlyABroadcastRevealIsCodedAsAReport(t *testing.T) {
+	entry := (&chain.Reveal{Report: chain.NewExactReport([]chain.Price{1, 2, 3})}).Encode()
+	countPairs := func(message *wire.Message, recipientCount int) int {
+		return countReportPairs(replica.Envelope{To: make([]chain.MemberKey, recipientCount), Message: message})
+	}
+	message := wire.NewEntryMessage(2, entry)
+	message.Incarnation = 1
+	assert.Equal(t, 3, countPairs(message, 2))
+	assert.Zero(t, countPairs(message, 1))
+	assert.Zero(t, countPairs(wire.NewEntryMessage(1, entry), 2))
+	assert.Zero(t, countPairs(wire.NewEntryMessage(2, entry[1:]), 2))
+
+	payload, err := proto.Marshal(message)
+	require.NoError(t, err)
+	assert.True(t, bytes.HasSuffix(payload, entry), "the transport codes the end of the payload")
+}

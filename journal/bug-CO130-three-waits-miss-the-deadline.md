@@ -1,14 +1,0 @@
-# CO130: three waits added up, and the round missed its deadline
-
-- **State:** partly fixed. With clocks about 13 s or more behind, a round that waits for a commit, and then until the cutoff for reveals, still misses its deadline.
-- **Found by:** an independent tester (a model)
-- **Test:** `TestPairGraceForRevealsEndsAtTheCutoff`, and the expected failure `TestKnownPairGraceAndCutoffMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`)
-
-**Symptom.** `three_waits_miss_deadline`: 10 honest members have thin pairs and clocks 12 s behind, at a period of 30 s. One pauses before its commit, and three for 12 to 16 s before their reveals. The round was served 30.8 s after it was due.
-
-**Cause.** The cutoff applied only until most pairs had enough reveals, and the pair grace for the others began then. Since [CO120](bug-CO120-pause-after-commit-grace.md), the pair grace for commits does not shorten the cutoff, so the waits were 3 + 12 + 3 s.
-
-**Fix.** The pair grace for reveals ends at the cutoff. No voting rule changes, and the grace interval is as long as before, so a timely reveal counts.
-The tester's script passes, with 29.1 s in both rounds. With `--skew 15` it fails, with 33.0 s. Both ran on a loaded machine.
-
-**Cost.** A minority of the pairs is `no_price` if it needs a reveal that arrives after the cutoff, as most pairs already were. The two remaining waits can still fill the period with slower clocks ([CO100](bug-CO100-waits-add-up.md)).

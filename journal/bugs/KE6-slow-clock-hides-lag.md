@@ -1,0 +1,15 @@
+# KE6: a slow clock hides the lag of two streams
+
+- **State:** assumption, checked by an independent model-made [review](../review-bounds-and-restarts.md). A healthy market gives the same input: two timely vendors, a right clock, and one wrong vendor.
+- **Found by:** earlier reviews of sampling (models)
+- **Test:** `TestAmbiguousInputsSetNoWrongPrice`
+
+Timestamps that stepped ahead were ignored, although a recovery looks the same. They now count, which widens KE21. A supporter is also dated by the clock of the dissenter; that rule has no test of its own.
+
+A vendor's clock that has been 15 s ahead gives the same input, which `TestLagThatEqualsTheErrorOfTheLocalClockIsMeasuredAfterARecovery` shows. Its false delay is an expected failure of KE21.
+
+**Same input as the rest:** a right local clock, two current streams, and a third vendor without timestamps that turns wrong.
+
+**Failed attempt.** The design review required orders 30 s after each dissent. That priced 90% of a dispersed crash with three vendors and 68% with six sources, instead of 99.9%.
+
+The account above precedes [interval fusion](../interval-fusion.md), which the state describes.

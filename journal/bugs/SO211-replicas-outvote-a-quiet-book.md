@@ -1,0 +1,11 @@
+# SO211: frozen replicas outvote a quiet book after a start without history
+
+- **State:** [fixed](../wrong-firm-prices.md#replicas-at-a-first-start-so211). Two frozen vendors beside a right one set a firm price 20% off.
+- **Found by:** an independent tester (a model)
+- **Test:** `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks`
+
+The rest of SO110: 100 for 80. Its rule applied only against a vendor with more distinct books. For its first 4 minutes, a quote now outvotes an initial dissent only with 9 books, or with exactly as many as the dissenter and no repetition. That widens SO143 to a wrong vendor that is quieter than the others.
+
+**Failed attempt.** Without the exemption for equal numbers, one outlier among three busy polled vendors unpriced the first round, and `TestSampleCombinesLiveSources` and two other tests failed. That is the input of the rest.
+
+The account above precedes [interval fusion](../interval-fusion.md), which the state describes.

@@ -1,0 +1,31 @@
+# The order of CI's jobs
+
+## Problem
+
+`.ci/run` must stay under 25 minutes on 32 cores, and tests of real processes have deadlines in real time. It passed locally and then failed elsewhere, and each later run showed another rare failure.
+
+## What failed, and why
+
+| Failure | Cause | Change |
+|---|---|---|
+| The peak memory of the Go SDK beside a faulty endpoint | A product bug, whose size depended on the collector's timing | [CL500](bugs/CL500-oversized-json-is-buffered.md) |
+| An upgraded node could not bind its port | A product bug: `doctor` held the port | [OP501](bugs/OP501-doctor-fails-a-starting-node.md) |
+| Three tests of real processes lost rounds within the same 12 s | They ran beside the store's and the simulator's tests, on a busy machine. A stall of the disk is the likely cause, but it was not measured | The heavy packages run first |
+| `ThreadSanitizer: CHECK failed` in `client`, once | By reading the runtime: all timers of a `synctest` bubble share one race context, which two threads can use at once | That package's race tests run on one thread |
+| A test of the contracts, in one run of 40 by calculation | Its EVM node got port 2049, which `fetch` refuses | No such port is reserved |
+| An expected failure, in 1 of 150 and 1 of 600 runs | Its bound omitted the request's own token | 301 ms instead of 300 |
+| The replay of a found attack | Two new message fields changed the search's draws | The test uses a stored attack |
+
+The first two looked like noise, and were not. Raising the limit or repeating the test would have kept both bugs.
+
+## Options for the heavy packages
+
+| Option | Result |
+|---|---|
+| One `go test ./...` beside everything else | 22 minutes with warm caches, and the failures above |
+| The heavy packages first, after which `go test ./...` takes their results from Go's cache (chosen) | 25.7 minutes with cold caches beside other work. 23.9 minutes with warm caches, after the background jobs were started before the linters |
+| Temporary files in memory | Not tried. The store's tests would then never meet a real disk |
+
+The critical path is the group at idle priority: the mutants take 17 minutes, and the feed's race tests 18.
+
+On one thread, the race detector still reports unordered accesses, but sees fewer interleavings. Other packages with bubbles keep several threads, and can still abort.
