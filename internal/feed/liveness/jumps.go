@@ -68,7 +68,7 @@ func (t *Term) sumJumpsSince(start Instant) (logSum float64) {
 // isDisputedBy reports whether other has recently been active at a price from which t has jumped. That is a change of unit,
 // or a crash that cannot be told from one. A later outage of other does not end the dispute of a unit.
 func (t *Term) isDisputedBy(other *Term) bool {
-	if other.Value == 0 || isWithin(t.Value, other.Value, jumpRatio) || math.Abs(t.Value/other.Value-1) <= other.halfSpread {
+	if other.Value == 0 || isWithin(t.Value, other.Value, jumpRatio) || other.getBookAt(other.Value).clampValue(t.Value) == t.Value {
 		return false
 	}
 	isActive := other.Reading.State == StateLive || other.Reading.State == StateOverdue ||
