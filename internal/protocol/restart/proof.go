@@ -197,5 +197,10 @@ func (c Chain) verifyCompleteBlock(proof *wire.BallotProof, reveals map[int]*cha
 			return nil, fmt.Errorf("the proof of round %d adds none of the missing reveals", seal.Round)
 		}
 	}
-	return NewCompleteBallot(tip.BuildRound(seal, complete.Reveals), complete, wire.NewCertificate(finalization, seal.Hash())), nil
+	// No quorum has signed this header, and a final seal can have a round that the tip has passed.
+	base := tip.BuildRound(seal, complete.Reveals)
+	if err := base.Header.CheckParent(tip.Header); err != nil {
+		return nil, err
+	}
+	return NewCompleteBallot(base, complete, wire.NewCertificate(finalization, seal.Hash())), nil
 }

@@ -239,3 +239,13 @@ func TestClosureProvesNoBallot(t *testing.T) {
 		require.ErrorContains(t, err, "neither a notarization nor a finalization", name)
 	}
 }
+
+func TestCompleteBlockOfAStaleSealIsNoBallot(t *testing.T) {
+	f := newFixture(1)
+	proof := f.newCompleteBallot(chain.Finalize).Prove()
+	// A seal names no parent, so it stays valid after a parent of its own round.
+	f.Tip.Header.Round = f.transcript.Seal.Round
+	ballot, err := f.verify(proof)
+	require.ErrorContains(t, err, "round 2 at height 4 does not extend round 2 at height 2")
+	require.Nil(t, ballot)
+}
