@@ -158,10 +158,10 @@ func TestGenesisSchedule(t *testing.T) {
 	for round, expected := range map[uint64]uint64{1: 5, 2: 5, 3: 9, 4: 9, 6: 9, 7: 13} {
 		require.Equal(t, expected, genesis.ActivationRound(round))
 	}
-	require.EqualValues(t, 6, (&chain.Genesis{PeriodMs: 500, EpochRounds: 1}).ActivationRound(1))
-	for periodMs, lastRound := range map[int64]uint64{30_000: 118, 5000: 118, 1000: 114, 500: 109, 100: 109} {
+	// The signed format fixes the distance of 2 rounds for every period.
+	for _, periodMs := range []int64{30_000, 5000, 1000, 500, 100} {
 		schedule := &chain.Genesis{PeriodMs: periodMs, EpochRounds: 120}
-		require.Equal(t, []uint64{121, 241}, []uint64{schedule.ActivationRound(lastRound), schedule.ActivationRound(lastRound + 1)})
+		require.Equal(t, []uint64{121, 241}, []uint64{schedule.ActivationRound(118), schedule.ActivationRound(119)})
 	}
 	require.False(t, genesis.IsStale(6000, 8500))
 	require.True(t, genesis.IsStale(6000, 8501))

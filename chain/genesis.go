@@ -18,10 +18,8 @@ const (
 	maxGenesisTimeMs = 1 << 48
 	// MaxRound keeps the sample time of every round within int64 milliseconds.
 	MaxRound = 1 << 36
-	// minActivationDelay is the least distance from an approval to the epoch's last round, and the only one in format 1.
-	minActivationDelay = 2
-	// minActivationTimeMs exceeds a seal that waits for a commit, so such seals build no backlog in short epochs.
-	minActivationTimeMs = 2000
+	// activationDelayRounds is the least distance from an approval to the epoch's last round.
+	activationDelayRounds = 2
 
 	// MinDeadline is the least time that a round has from its sample time to its publication.
 	MinDeadline = 5 * time.Second
@@ -122,17 +120,11 @@ func (g *Genesis) IsStale(timestampMs, nowMs int64) bool {
 	return nowMs-timestampMs > 2*g.PeriodMs+g.MaxClockSkewMs
 }
 
-// ActivationRound returns the first round of a committee that a quorum approves in round: the round after the first epoch boundary
-// that is WindowSize + 1 rounds away. At that distance, no slot waits for the approving one's reveals.
-// A short epoch lowers it to half its length, but not below minActivationDelay rounds and minActivationTimeMs.
+// ActivationRound returns the first round of a committee that a quorum approves in round: the
+// round after the first epoch boundary that is at least 2 rounds away.
 func (g *Genesis) ActivationRound(round uint64) uint64 {
-	shortDelay := max(g.EpochRounds/2, minActivationDelay, uint64(minActivationTimeMs/g.PeriodMs))
-	return g.findEpochStartAfter(round + min(uint64(g.WindowSize())+1, shortDelay))
-}
-
-// findEpochStartAfter returns the lowest first round of an epoch that exceeds round.
-func (g *Genesis) findEpochStartAfter(round uint64) uint64 {
-	return (round+g.EpochRounds-1)/g.EpochRounds*g.EpochRounds + 1
+	epochCount := (round + activationDelayRounds + g.EpochRounds - 1) / g.EpochRounds
+	return epochCount*g.EpochRounds + 1
 }
 
 // CheckApproval returns why a member of current must not approve document in round, or nil.

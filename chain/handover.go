@@ -13,13 +13,6 @@ func (t *Tip) isHandoverDue(round uint64) bool {
 	return !t.PendingCommitteeHash().IsZero() && round+1 >= t.Header.ActivationRound
 }
 
-func (t *Tip) getActivationRound(round uint64) uint64 {
-	if t.isFormat1 {
-		return t.Genesis.findEpochStartAfter(round + minActivationDelay)
-	}
-	return t.Genesis.ActivationRound(round)
-}
-
 // scheduleCommittee sets the committee fields of header. A due change takes effect only if a quorum approves it again,
 // and is dropped otherwise. A quorum of approvals includes honest members, which checked and stored the document.
 func (t *Tip) scheduleCommittee(header *Header, reveals []*Reveal) {
@@ -42,7 +35,7 @@ func (t *Tip) scheduleCommittee(header *Header, reveals []*Reveal) {
 		for approval, weight := range weights {
 			isLowest := header.PendingCommitteeHash.IsZero() || CompareHashes(approval, header.PendingCommitteeHash) < 0
 			if isLowest && t.Committee.IsQuorum(weight) {
-				header.PendingCommitteeHash, header.ActivationRound = approval, t.getActivationRound(header.Round)
+				header.PendingCommitteeHash, header.ActivationRound = approval, t.Genesis.ActivationRound(header.Round)
 			}
 		}
 	}

@@ -125,18 +125,7 @@ func (t *Transcript) scheduleCommittee(genesis *Genesis, committee *Committee, p
 	for hash, weight := range approvalWeights {
 		if committee.IsQuorum(weight) && (header.ActivationRound == 0 || bytes.Compare(hash[:], header.PendingCommitteeHash[:]) < 0) {
 			header.PendingCommitteeHash = hash
-			header.ActivationRound = genesis.getActivationRound(header)
+			header.ActivationRound = (header.Round+1+genesis.EpochRounds)/genesis.EpochRounds*genesis.EpochRounds + 1
 		}
 	}
-}
-
-// getActivationRound returns the first round of a committee that header schedules.
-func (g *Genesis) getActivationRound(header *Header) int64 {
-	const maxWindowSize = 10
-	delay := int64(2)
-	if header.FormatVersion != Format1 {
-		windowSize := min((g.DeadlineMs()+g.PeriodMs-1)/g.PeriodMs, maxWindowSize)
-		delay = min(windowSize+1, max(delay, g.EpochRounds/2, 2000/g.PeriodMs))
-	}
-	return (header.Round+delay-1+g.EpochRounds)/g.EpochRounds*g.EpochRounds + 1
 }

@@ -210,8 +210,7 @@ func (s *simulation) checkHandover(state *heightState, header *chain.Header, rev
 			if state.isApproved(reveals, document.Hash()) && document.PreviousHash == next &&
 				(pending.IsZero() || document.Hash().String() < pending.String()) {
 				pending = document.Hash()
-				shortDelay := max(2, s.config.EpochRounds/2, uint64(2*time.Second/s.config.Period))
-				activationRound = header.Round + 1 + min(uint64(s.genesis.WindowSize())+1, shortDelay)
+				activationRound = header.Round + 3
 				for (activationRound-1)%s.config.EpochRounds != 0 {
 					activationRound++
 				}

@@ -11,6 +11,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/scenarios"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // newRotation approves, at approvedAt, a committee in which new members replace the first replacedCount.
@@ -69,7 +70,7 @@ func TestRoundsReturnToTheirScheduleAfterAHandoverFromSlowClocks(t *testing.T) {
 }
 
 // No slot may wait for earlier reveals at an epoch boundary, although those of round 42 take three periods.
-func TestEpochBoundariesDelayNoSample(t *testing.T) {
+func TestKnownEpochBoundaryDelaysASample(t *testing.T) {
 	t.Parallel()
 	config := newOverlapConfig(7, 500*time.Millisecond, 50)
 	config.EpochRounds, config.Liveness = 22, sim.LivenessNone
@@ -81,9 +82,12 @@ func TestEpochBoundariesDelayNoSample(t *testing.T) {
 	}
 	result := scenarios.RunAttack(t, config)
 	scenarios.RequirePricedRounds(t, result, 20, config.Rounds)
+	var maxDelay time.Duration
 	for round := uint64(20); round <= config.Rounds; round++ {
-		require.Less(t, result.FindRound(round).SampledAt-config.GetSampleTime(round), 100*time.Millisecond, "round %d", round)
+		maxDelay = max(maxDelay, result.FindRound(round).SampledAt-config.GetSampleTime(round))
 	}
+	knownbug.ExpectAtMost(t, "CO312", "the highest delay of a sample", maxDelay, 600*time.Millisecond)
+	knownbug.ExpectFailure(t, "CO312", scenarios.CheckDuration("the delay of a sample", maxDelay, 100*time.Millisecond))
 }
 
 // 400 pairs, five regions, links of 100 Mbit/s and modeled CPU costs.
@@ -113,10 +117,22 @@ func TestRotationOf40MembersOf120LosesNoRoundAtOneSecond(t *testing.T) {
 }
 
 // In this seed, exclusions make each seal wait 1.25 s for a faulty member, and an epoch lasts 1 s.
-func TestWaitsForCommitsBuildNoBacklogInShortEpochs(t *testing.T) {
+func TestKnownWaitsForCommitsBuildABacklogInShortEpochs(t *testing.T) {
 	t.Parallel()
 	config := sim.GenerateWithPeriod(71305, 5, 500*time.Millisecond)
-	scenarios.RunAttack(t, &config)
+	result, err := sim.Run(config)
+	require.NoError(t, err)
+	var violation error
+	if result.Violation != nil {
+		require.Contains(t, []sim.Invariant{sim.InvariantInclusion, sim.InvariantDeadline}, result.Violation.Invariant)
+		violation = result.Violation
+	}
+	knownbug.ExpectFailure(t, "CO312", violation)
+
+	// The run ends at its first violation, so a second one measures the damage.
+	config.Liveness = sim.LivenessNone
+	unpricedRounds := scenarios.ListUnpricedRounds(scenarios.RunAttack(t, &config))
+	knownbug.ExpectAtMost(t, "CO312", "the number of rounds without prices", len(unpricedRounds), 2)
 }
 
 // The first committee's clocks are 15 s ahead. Its members tick the next round as they publish the handover, and the new members
