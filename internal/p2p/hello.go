@@ -9,7 +9,7 @@ import (
 )
 
 // ProtocolVersion covers the framing and the messages of internal/protocol/wire. Peers must run the same one.
-const ProtocolVersion = 3
+const ProtocolVersion = 4
 
 // hello states who the sender is. Later versions must keep its first two fields.
 type hello struct {
