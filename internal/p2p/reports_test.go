@@ -1,9 +1,12 @@
 package p2p
 
 import (
+	"context"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,10 +26,16 @@ func newReportMessage(pairCount, version int, recipients ...int) Message {
 }
 
 func TestReportsSurviveReconnectionsAndPairChanges(t *testing.T) {
-	sender, stable := startPair(t, withoutPings)
+	// The sender never dials. After simultaneous dials, one connection replaces the other, and discards its queue.
+	sender := startNode(t, 0, withoutPings, func(config *Config, _ *limits) {
+		config.Dial = func(context.Context, chain.MemberKey, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
+	})
+	stable := startNode(t, 1, withAddresses(sender), withoutPings)
 	reconnecting := startNode(t, 2, withAddresses(sender), withoutPings)
 	sender.SetMesh(getKeys(0, 1, 2))
+	stable.SetMesh(getKeys(0, 1))
 	reconnecting.SetMesh(getKeys(0, 2))
+	waitUntilConnected(t, sender, stable)
 	waitUntilConnected(t, sender, reconnecting)
 
 	var expected [][]byte
