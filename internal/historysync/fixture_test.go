@@ -65,7 +65,7 @@ func newPeerSource(node *apitest.Node) *historysync.PeerSource {
 	var source *historysync.PeerSource
 	var key chain.MemberKey
 	copy(key[:], node.URL)
-	source = historysync.NewPeerSource(key, func(request *wire.Message) error {
+	source = historysync.NewPeerSource(key, nil, func(request *wire.Message) error {
 		source.OfferResponse(blocksync.Answer(node.Store, request, 4<<10).GetSyncResponse())
 		return nil
 	})
@@ -92,7 +92,7 @@ func runOnBothTransports(t *testing.T, test func(t *testing.T, connect func(*api
 			if node != nil {
 				return newPeerSource(node)
 			}
-			return historysync.NewPeerSource(chain.MemberKey{}, func(*wire.Message) error { return nil })
+			return historysync.NewPeerSource(chain.MemberKey{}, nil, func(*wire.Message) error { return nil })
 		})
 	})
 }

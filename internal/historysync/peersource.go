@@ -3,6 +3,7 @@ package historysync
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -22,41 +23,50 @@ const (
 	peerRequestInterval = 50 * time.Millisecond
 )
 
-var errPeerLacksData = fmt.Errorf("%w: the peer does not have it", trust.ErrUnavailable)
+var (
+	errPeerLacksData   = fmt.Errorf("%w: the peer does not have it", trust.ErrUnavailable)
+	errConnectionEnded = fmt.Errorf("%w: the connection to the peer has ended", trust.ErrUnavailable)
+)
 
-// PeerSource is a Source over a validator's connection to one peer. It has one open request at most, as the peer requires.
+// PeerSource is a Source over one connection of a validator to a peer. It has one open request at most, as the peer requires.
 type PeerSource struct {
-	name    string
-	send    func(*wire.Message) error
-	limiter *rate.Limiter
+	name string
+	// connectionEnded is closed when the connection ends, after which every request fails at once.
+	connectionEnded <-chan struct{}
+	send            func(*wire.Message) error
+	limiter         *rate.Limiter
 	// slot is full during a request.
 	slot chan struct{}
 
 	mutex sync.Mutex
-	// response is nil unless a request is open.
-	response chan *wire.SyncResponse
+	// response is nil unless the request with requestID is open.
+	response  chan *wire.SyncResponse
+	requestID uint64
 }
 
-// NewPeerSource returns a source whose requests go to send. The caller passes the peer's responses to OfferResponse.
-func NewPeerSource(peer chain.MemberKey, send func(*wire.Message) error) *PeerSource {
-	limiter := rate.NewLimiter(rate.Every(peerRequestInterval), 1)
-	return &PeerSource{name: "peer " + peer.String(), send: send, limiter: limiter, slot: make(chan struct{}, 1)}
+// NewPeerSource returns a source whose requests go to send, until connectionEnded is closed.
+// The caller passes the peer's responses to OfferResponse.
+func NewPeerSource(peer chain.MemberKey, connectionEnded <-chan struct{}, send func(*wire.Message) error) *PeerSource {
+	return &PeerSource{name: "peer " + peer.String(), connectionEnded: connectionEnded, send: send,
+		limiter: rate.NewLimiter(rate.Every(peerRequestInterval), 1), slot: make(chan struct{}, 1)}
 }
 
-// OfferResponse reports whether response answers an open request.
+// OfferResponse reports whether response answers the open request.
 func (p *PeerSource) OfferResponse(response *wire.SyncResponse) bool {
-	receiver := p.swapReceiver(nil)
-	if receiver != nil {
-		receiver <- response
-	}
-	return receiver != nil
-}
-
-func (p *PeerSource) swapReceiver(next chan *wire.SyncResponse) (previous chan *wire.SyncResponse) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	previous, p.response = p.response, next
-	return previous
+	if p.response == nil || response.GetRequestId() != p.requestID {
+		return false
+	}
+	p.response <- response
+	p.response = nil
+	return true
+}
+
+func (p *PeerSource) setReceiver(requestID uint64, response chan *wire.SyncResponse) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.requestID, p.response = requestID, response
 }
 
 func (p *PeerSource) sendRequest(ctx context.Context, height uint64, request *wire.SyncRequest) (*wire.SyncResponse, error) {
@@ -69,11 +79,18 @@ func (p *PeerSource) sendRequest(ctx context.Context, height uint64, request *wi
 	if err := p.limiter.Wait(ctx); err != nil {
 		return nil, err
 	}
+	// A request of an obsolete source would travel on the next connection, and displace that source's request at the peer.
+	select {
+	case <-p.connectionEnded:
+		return nil, errConnectionEnded
+	default:
+	}
 
+	// The ID is random, because the peer can answer a request of an earlier connection or process.
+	request.IsRepair, request.RequestId = true, rand.Uint64()
 	response := make(chan *wire.SyncResponse, 1)
-	p.swapReceiver(response)
-	defer p.swapReceiver(nil)
-	request.IsRepair = true
+	p.setReceiver(request.GetRequestId(), response)
+	defer p.setReceiver(0, nil)
 	if err := p.send(&wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: request}}); err != nil {
 		return nil, err
 	}
@@ -82,6 +99,8 @@ func (p *PeerSource) sendRequest(ctx context.Context, height uint64, request *wi
 	select {
 	case <-ctx.Done():
 		return nil, apiclient.MarkUnavailable(ctx.Err())
+	case <-p.connectionEnded:
+		return nil, errConnectionEnded
 	case received := <-response:
 		return received, nil
 	}

@@ -59,10 +59,10 @@ func (f *fixture) setCheckpoint(header *chain.Header, laterTerms ...trust.Term) 
 }
 
 func (f *fixture) answerBootstrapRequest(peer *testPeer, round *chain.Round) {
-	require.True(f.t, receiveFrom(f.t, peer.received).GetSyncRequest().GetIsRepair())
-	response := &wire.SyncResponse{IsRepair: true, Rounds: []*wire.SyncedRound{{Round: round.Encode()}},
-		Committees: [][]byte{f.home.Genesis.Committee.Encode()}}
-	message := &wire.Message{Body: &wire.Message_SyncResponse{SyncResponse: response}}
+	request := receiveFrom(f.t, peer.received)
+	require.True(f.t, request.GetSyncRequest().GetIsRepair())
+	message := newRoundResponse(request, round)
+	message.GetSyncResponse().Committees = [][]byte{f.home.Genesis.Committee.Encode()}
 	require.NoError(f.t, sendEnvelopes(peer.Network, replica.Envelope{To: []chain.MemberKey{nodeKey}, Message: message}))
 }
 

@@ -23,14 +23,15 @@ func TestConflictUnderAnotherCommitteeIsTracedToAProvableFork(t *testing.T) {
 	f.start()
 	f.publishRounds(12)
 
-	for round, isRepair := rounds[12], false; ; isRepair = true {
-		response := &wire.SyncResponse{IsRepair: isRepair, Rounds: []*wire.SyncedRound{{Round: round.Encode()}}}
-		f.sendToNode(&wire.Message{Body: &wire.Message_SyncResponse{SyncResponse: response}})
+	var request *wire.Message
+	for round := rounds[12]; ; {
+		f.sendToNode(newRoundResponse(request, round))
 		if round.Header.CommitteeHash == first.Header.CommitteeHash {
-			require.True(t, isRepair, "the first response must prove nothing")
+			require.NotNil(t, request, "the first response must prove nothing")
 			break
 		}
-		round = rounds[receiveFrom(t, f.peer.received).GetHeight()/2-1]
+		request = receiveFrom(t, f.peer.received)
+		round = rounds[request.GetHeight()/2-1]
 	}
 	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, `"fork_round"`)
 }
@@ -44,8 +45,8 @@ func TestLongerBranchComparesTheTipOfALaggingMember(t *testing.T) {
 
 	status := &wire.Status{TipRound: other.Header.Round}
 	f.sendToNode(&wire.Message{Height: other.Header.Height + 1, Body: &wire.Message_Status{Status: status}})
-	require.Equal(t, other.Header.Height, receiveFrom(t, f.peer.received).GetHeight())
-	response := &wire.SyncResponse{IsRepair: true, Rounds: []*wire.SyncedRound{{Round: other.Encode()}}}
-	f.sendToNode(&wire.Message{Body: &wire.Message_SyncResponse{SyncResponse: response}})
+	request := receiveFrom(t, f.peer.received)
+	require.Equal(t, other.Header.Height, request.GetHeight())
+	f.sendToNode(newRoundResponse(request, other))
 	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, `"fork_round"`)
 }

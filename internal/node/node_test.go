@@ -192,8 +192,7 @@ func TestDamagedHistoryIsRepairedFromAValidAnswerOnly(t *testing.T) {
 		request := receiveFrom(t, f.peer.received)
 		require.True(t, request.GetSyncRequest().GetIsRepair())
 		require.Equal(t, damaged.Header.Height, request.GetHeight())
-		response := &wire.SyncResponse{IsRepair: true, Rounds: []*wire.SyncedRound{{Round: answer.Encode()}}}
-		f.sendToNode(&wire.Message{Body: &wire.Message_SyncResponse{SyncResponse: response}})
+		f.sendToNode(newRoundResponse(request, answer))
 	}
 	f.waitForResponse(address, "/v1/rounds/2", http.StatusOK, damaged.Results[0].Price.String())
 	f.waitForMetric("oracle_damaged_history_runs 0")

@@ -31,14 +31,15 @@ type peerSource struct {
 // addPeer replaces the source of an earlier connection.
 func (s *peerSources) addPeer(peer chain.MemberKey) *peerSource {
 	s.removePeer(peer)
-	source := &peerSource{PeerSource: historysync.NewPeerSource(peer, func(request *wire.Message) error {
+	source := new(peerSource)
+	source.connected, source.disconnect = context.WithCancel(context.Background())
+	source.PeerSource = historysync.NewPeerSource(peer, source.connected.Done(), func(request *wire.Message) error {
 		// Only this node's own gaps cause these requests, and the read rate would admit 90 rounds a second.
 		if query := request.GetSyncRequest(); query.GetLastRoundCount() > 1 || query.GetLeafCount() > 0 {
 			s.network.Load().ExemptReply(peer)
 		}
 		return sendEnvelopes(s.network.Load(), replica.Envelope{To: []chain.MemberKey{peer}, Message: request})
-	})}
-	source.connected, source.disconnect = context.WithCancel(context.Background())
+	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.byPeer == nil {

@@ -45,7 +45,7 @@ func getJumpRange(request *wire.Message, latestHeight uint64) (_ verification.Ju
 func Answer(history History, request *wire.Message, targetSize int) *wire.Message {
 	latestHeight := history.LatestHeight()
 	response := buildResponse(history, request, latestHeight, targetSize)
-	response.IsRepair = request.GetSyncRequest().GetIsRepair()
+	response.IsRepair, response.RequestId = request.GetSyncRequest().GetIsRepair(), request.GetSyncRequest().GetRequestId()
 	return &wire.Message{Height: latestHeight + 1, Body: &wire.Message_SyncResponse{SyncResponse: response}}
 }
 

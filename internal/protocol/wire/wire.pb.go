@@ -1303,6 +1303,8 @@ type SyncRequest struct {
 	WithTranscripts bool                   `protobuf:"varint,1,opt,name=with_transcripts,json=withTranscripts,proto3" json:"with_transcripts,omitempty"`
 	// The request is for missing or damaged history. The response repeats the flag and bypasses the replica.
 	IsRepair bool `protobuf:"varint,2,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	// With is_repair, a number that the response repeats.
+	RequestId uint64 `protobuf:"varint,15,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The request is for one round, because it goes to many peers at once.
 	IsProbe bool `protobuf:"varint,3,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	// With is_repair, a query replaces the request for rounds.
@@ -1368,6 +1370,13 @@ func (x *SyncRequest) GetIsRepair() bool {
 		return x.IsRepair
 	}
 	return false
+}
+
+func (x *SyncRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 func (x *SyncRequest) GetIsProbe() bool {
@@ -1502,6 +1511,7 @@ type SyncResponse struct {
 	// Encoded committees that the rounds introduce as next or pending.
 	Committees [][]byte `protobuf:"bytes,2,rep,name=committees,proto3" json:"committees,omitempty"`
 	IsRepair   bool     `protobuf:"varint,3,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	RequestId  uint64   `protobuf:"varint,15,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Handovers or first headers of incarnations, each encoded as a chain.Round without results.
 	Headers [][]byte `protobuf:"bytes,4,rep,name=headers,proto3" json:"headers,omitempty"`
 	// An encoded chain.HistoryWindow.
@@ -1563,6 +1573,13 @@ func (x *SyncResponse) GetIsRepair() bool {
 		return x.IsRepair
 	}
 	return false
+}
+
+func (x *SyncResponse) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 func (x *SyncResponse) GetHeaders() [][]byte {
@@ -2610,10 +2627,12 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"block_hash\x18\x03 \x01(\fR\tblockHash\x12\x18\n" +
 	"\asigners\x18\x04 \x01(\fR\asigners\x12\x16\n" +
-	"\x06shares\x18\x05 \x01(\fR\x06shares\"\xdc\x03\n" +
+	"\x06shares\x18\x05 \x01(\fR\x06shares\"\xfb\x03\n" +
 	"\vSyncRequest\x12)\n" +
 	"\x10with_transcripts\x18\x01 \x01(\bR\x0fwithTranscripts\x12\x1b\n" +
-	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12\x19\n" +
+	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x0f \x01(\x04R\trequestId\x12\x19\n" +
 	"\bis_probe\x18\x03 \x01(\bR\aisProbe\x12*\n" +
 	"\x10last_round_count\x18\x04 \x01(\rH\x00R\x0elastRoundCount\x12\x1f\n" +
 	"\n" +
@@ -2628,13 +2647,15 @@ const file_wire_proto_rawDesc = "" +
 	" \x01(\fR\x11nextCommitteeHash\x12\x1f\n" +
 	"\vis_fallback\x18\f \x01(\bR\n" +
 	"isFallbackB\a\n" +
-	"\x05query\"\x8a\x02\n" +
+	"\x05query\"\xa9\x02\n" +
 	"\fSyncResponse\x123\n" +
 	"\x06rounds\x18\x01 \x03(\v2\x1b.oracle.wire.v2.SyncedRoundR\x06rounds\x12\x1e\n" +
 	"\n" +
 	"committees\x18\x02 \x03(\fR\n" +
 	"committees\x12\x1b\n" +
-	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x12\x18\n" +
+	"\tis_repair\x18\x03 \x01(\bR\bisRepair\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x0f \x01(\x04R\trequestId\x12\x18\n" +
 	"\aheaders\x18\x04 \x03(\fR\aheaders\x12%\n" +
 	"\x0ehistory_window\x18\x05 \x01(\fR\rhistoryWindow\x12\x1d\n" +
 	"\n" +
