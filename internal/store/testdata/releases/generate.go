@@ -1,4 +1,5 @@
-// This program wrote the archives in this directory. Copy it to cmd/generate in a checkout of a release, run it with an
+// This program wrote the archives of format 1 in this directory, and release_format2_test.go the others.
+// Copy it to cmd/generate in a checkout of a release, run it with an
 // output directory, and zip that directory. Before 4f00945, the path of chaintest is internal/chaintest.
 package main
 
