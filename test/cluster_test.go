@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -60,6 +61,9 @@ func buildAndRun(m *testing.M) error {
 	return nil
 }
 
+// trackSources runs in a test, because Go's test cache ignores the files that TestMain accesses.
+var trackSources = sync.OnceValue(func() error { return testbuild.TrackSources("cmd/oracle") })
+
 // cluster is a generated network of validators with weight 1, followed by standbys.
 type cluster struct {
 	*devnet.Network
@@ -87,6 +91,7 @@ func withGateway(spec *devnet.Spec) {
 
 // newCluster starts no node.
 func newCluster(t *testing.T, memberCount, standbyCount int, options ...clusterOption) *cluster {
+	require.NoError(t, trackSources())
 	marketConfig := market.DefaultConfig()
 	marketConfig.Pairs = *pairCount
 	simulator, err := market.New(marketConfig)

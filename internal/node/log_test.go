@@ -5,9 +5,11 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain/trust"
@@ -77,10 +79,29 @@ func TestKnownValidatorExitsAfterAnOutageOfOver14Days(t *testing.T) {
 	knownbug.ExpectFailure(t, "KP9", publishAfterOutage(client.DefaultMaxCheckpointAge+time.Hour))
 }
 
+// blockedLog is a voteLog whose appends return when isReleased is closed.
+type blockedLog struct {
+	discardedLog
+	isReleased chan struct{}
+}
+
+func (l blockedLog) Append([][]byte) error {
+	<-l.isReleased
+	return nil
+}
+
 func TestStatusReportsAStalledWriteOfTheLog(t *testing.T) {
-	d := &driver{status: new(statusTracker)}
-	d.logWriteStartedAt.Store(new(time.Now()))
-	require.Empty(t, d.getAPIStatus().WaitReason)
-	d.logWriteStartedAt.Store(new(time.Now().Add(-stalledWriteDuration)))
-	require.Contains(t, d.getAPIStatus().WaitReason, "write-ahead log has not returned")
+	synctest.Test(t, func(t *testing.T) {
+		log := blockedLog{isReleased: make(chan struct{})}
+		d := &driver{status: new(statusTracker), log: log, metrics: &metrics{logSyncs: prometheus.NewHistogram(prometheus.HistogramOpts{})}}
+		written := make(chan error, 1)
+		go func() { written <- d.writeLog([]*wire.Record{{Height: 1}}, false, false) }()
+		time.Sleep(stalledWriteDuration - time.Millisecond)
+		assert.Empty(t, d.getAPIStatus().WaitReason)
+		time.Sleep(time.Millisecond)
+		assert.Contains(t, d.getAPIStatus().WaitReason, "write-ahead log has not returned")
+		close(log.isReleased)
+		require.NoError(t, <-written)
+		require.Empty(t, d.getAPIStatus().WaitReason)
+	})
 }

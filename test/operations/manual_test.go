@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -41,6 +42,9 @@ func TestMain(m *testing.M) {
 	}
 	m.Run()
 }
+
+// trackSources runs in a test, because Go's test cache ignores the files that TestMain accesses.
+var trackSources = sync.OnceValue(func() error { return testbuild.TrackSources("cmd/oracle") })
 
 func readFile(t require.TestingT, pathElements ...string) string {
 	data, err := os.ReadFile(filepath.Join(pathElements...))
@@ -82,6 +86,7 @@ type shell struct {
 }
 
 func (s *shell) buildCommand(script string) []string {
+	require.NoError(s.t, trackSources())
 	return []string{"/bin/sh", "-ec", fmt.Sprintf("cd '%s'\n%s", s.directory, script)}
 }
 

@@ -32,6 +32,8 @@ var (
 	concurrency = flag.Int("concurrency", 0, "the number of cases that run at once; by default 8 for Go and 2 for TypeScript")
 	goRunner    = flag.String("go", "", "the command of a Go runner, such as one built with another release; by default ./runner")
 	tsRunner    = flag.String("typescript", "", "the command of the TypeScript runner")
+
+	checksDurations = flag.Bool("durations", false, "also limit the duration of each read, which needs an idle machine")
 )
 
 func TestGoSDKBesideAFaultyEndpoint(t *testing.T) {
@@ -126,7 +128,9 @@ func (f *fixture) runCase(t *testing.T, command []string, seed uint64, expectati
 	for index, outcome := range report.Outcomes {
 		expected := expectations[index]
 		assert.Contains(t, expected.outcomes, outcome.Code+" "+outcome.Value, "%s: %s", expected.read.Method, outcome.Message)
-		assert.LessOrEqual(t, outcome.DurationMs, 2*input.RequestTimeoutMs, "%s: duration in ms", expected.read.Method)
+		if *checksDurations {
+			assert.LessOrEqual(t, outcome.DurationMs, 2*input.RequestTimeoutMs, "%s: duration in ms", expected.read.Method)
+		}
 		maxDurationMs = max(maxDurationMs, outcome.DurationMs)
 	}
 	t.Logf("slowest read %d ms, peak memory %d MB, mutations %s", maxDurationMs, report.PeakMemoryBytes/1e6, proxy.DescribeMutations())

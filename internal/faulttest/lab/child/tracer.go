@@ -20,9 +20,6 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// trackedHeightCount bounds the heights ahead for which received entries are remembered.
-const trackedHeightCount = 4
-
 // tracer records what the checker must know about a machine's inputs and outputs, and changes neither.
 type tracer struct {
 	replica.Machine
@@ -99,7 +96,8 @@ func (t *tracer) SetRoundTrip(peer chain.MemberKey, roundTrip time.Duration) {
 
 func (t *tracer) Receive(now replica.Instant, peer chain.MemberKey, message *wire.Message) {
 	members, member := t.status.Committee.Members, getEntryMember(message)
-	isTracked := member >= 0 && member < len(members) && message.Height-t.status.Height < trackedHeightCount
+	// The entries of one slot beyond the window can arrive before that slot opens.
+	isTracked := member >= 0 && member < len(members) && message.Height-t.status.Height < t.windowHeightCount+2
 	if isTracked && (members[member].PublicKey == peer || !t.attackers[peer]) {
 		key := attempt{message.Height, message.Incarnation}
 		if t.received[key] == nil {

@@ -69,6 +69,18 @@ func TestFreezeAfterARestartOmitsTheEntriesOfTheEarlierIncarnation(t *testing.T)
 	}
 }
 
+func TestFreezeNamesTheReceivedEntriesAtEveryHeightOfTheWindow(t *testing.T) {
+	const windowHeightCount = 10
+	for height := uint64(1); height <= windowHeightCount; height++ {
+		traced, directory := newTracer(t, replica.Output{Events: []replica.Event{{Kind: replica.EventFreeze, Height: height}}})
+		traced.status.Height, traced.windowHeightCount = 1, windowHeightCount
+		traced.status.Committee, traced.received = chaintest.NewBuilder(4, 1, 1).Tip.Committee, map[attempt]chain.Bitmap{}
+		traced.Receive(replica.Instant{}, chain.MemberKey{}, newEntry(height, []byte{0, 3}).Message)
+		traced.Advance(replica.Instant{})
+		require.Equal(t, proof.Bytes{1 << 3}, readTrace(t, directory).Steps[0].Received, "height %d", height)
+	}
+}
+
 func readTrace(t *testing.T, directory string) *history.History {
 	trace, err := os.ReadFile(filepath.Join(directory, history.FileName))
 	require.NoError(t, err)

@@ -35,7 +35,7 @@ func newTracer(t *testing.T, output replica.Output) (*tracer, string) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, writer.Close()) })
 	machine := &scriptedMachine{output: output}
-	return &tracer{Machine: machine, status: machine.Status(), child: &child{id: 1, trace: writer}}, directory
+	return &tracer{Machine: machine, status: machine.Status(), child: &child{id: 1, trace: writer}, windowHeightCount: 2}, directory
 }
 
 func newEntry(height uint64, entry []byte) replica.Envelope {

@@ -33,14 +33,24 @@ func newFalseFenceAnswer(height, nonce uint64) *wire.Message {
 
 // Each faulty member answers node 0's fence request 11 times, each with a forged restart.
 func TestForgedRestartsCauseFewPairings(t *testing.T) {
+	require.Less(t, runForgedRestarts(t, 11, sim.TypicalCosts), 300*time.Millisecond)
+	// With these costs, the CPU time in nanoseconds is the number of pairings.
+	costs := sim.Costs{VerifyClaim: 1}
+	pairingCount := int(runForgedRestarts(t, 11, costs) - runForgedRestarts(t, 0, costs))
+	require.Positive(t, pairingCount, "no forgery has reached the verifier")
+	require.LessOrEqual(t, pairingCount, 10, "one for each faulty member")
+}
+
+// runForgedRestarts returns the CPU time of node 0.
+func runForgedRestarts(t *testing.T, forgeryCount int, costs sim.Costs) time.Duration {
 	config, s := scenarios.NewAttack(31, 10)
-	config.Rounds = 1
+	config.Rounds, config.Costs = 1, costs
 	hasAnswered := false
 	s.ObserveMessage = func(from int, message *wire.Message) {
 		if nonce := message.GetFenceRequest(); from == 0 && nonce != 0 && !hasAnswered {
 			hasAnswered = true
 			s.Schedule(s.Now()+400*time.Millisecond, func() {
-				for range 11 {
+				for range forgeryCount {
 					for _, node := range s.Faulty {
 						s.Send(node, 0, newFalseFenceAnswer(1, nonce))
 						s.Send(node, 0, newForgedIncarnationProof(s.Result().Genesis))
@@ -56,8 +66,9 @@ func TestForgedRestartsCauseFewPairings(t *testing.T) {
 		}
 		return 0
 	}
-	require.Less(t, scenarios.RunAttack(t, config).Nodes[0].CPUTime, 300*time.Millisecond)
+	cpuTime := scenarios.RunAttack(t, config).Nodes[0].CPUTime
 	require.True(t, hasAnswered)
+	return cpuTime
 }
 
 func TestTransportClosesAConnectionAtItsLimits(t *testing.T) {
