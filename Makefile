@@ -26,10 +26,8 @@ accuracy:
 	go test ./internal/feed -timeout 30m -long $(if $(wildcard $(MARKET_DATA)),-market-data $(abspath $(MARKET_DATA)))
 
 # A simulation runs on one goroutine, and the packages of simulator tests take 6 minutes under the race detector.
-# The suite of faultproxy limits the duration of each read, so it runs after the others.
 race:
-	go test -race $(filter-out $(shell go list $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES) ./client ./internal/faulttest/faultproxy),$(shell go list ./...))
-	go test -race ./internal/faulttest/faultproxy
+	go test -race $(filter-out $(shell go list $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES) ./client),$(shell go list ./...))
 
 race-heavy:
 	go test -race $(HEAVY_PACKAGES)
@@ -44,7 +42,7 @@ race-feed:
 
 # The Go SDK and a gateway beside a faulty endpoint.
 faultproxy:
-	go test ./internal/faulttest/faultproxy -seeds 100
+	go test ./internal/faulttest/faultproxy -seeds 100 -durations
 
 # The TypeScript SDK likewise. Needs `make typescript` first.
 faultproxy-typescript:
@@ -70,7 +68,7 @@ lab-upgrade:
 	go run ./cmd/oracle-lab run scenarios/upgrade-small.toml --old-oracle out/9cdf2d5/oracle --out out/lab-upgrade
 
 # Upgrades a network of each earlier release in place. Needs those commits in the Git history.
-RELEASES = df30b80 0fe89c5 4f00945 9cdf2d5
+RELEASES = df30b80 0fe89c5 4f00945 9cdf2d5 b6434fc0
 upgrade: $(RELEASES:%=upgrade-from-%)
 
 upgrade-from-%:

@@ -35,6 +35,8 @@ type oldNetwork struct {
 	*shell
 	manifest *devnet.Manifest
 	genesis  *chain.Genesis
+	// oldFormat is the signed format of the previous release.
+	oldFormat uint16
 	// logFile holds the output of the devnet command.
 	logFile string
 	// oldRounds holds the `prices` of each round that a validator of the previous release has served.
@@ -56,6 +58,7 @@ func startOldNetwork(t *testing.T, period time.Duration) *oldNetwork {
 	require.NoError(t, err)
 	n.genesis, err = client.LoadGenesis(n.manifest.GenesisFile)
 	require.NoError(t, err)
+	n.oldFormat = n.genesis.Committee.ProtocolVersion
 	return n
 }
 
@@ -78,13 +81,19 @@ func (n *oldNetwork) formatReaderFlags(id int) string {
 	return " --genesis devnet/genesis.json --url " + n.manifest.Nodes[id].APIURL
 }
 
-// upgradeReaders is the manual's first step. It leaves checkpoint.json of the previous release, and returns a priced round of that release.
+// upgradeReaders is the manual's first step. It returns a priced round of the previous release, and leaves that release's
+// checkpoint.json, and from format 2 on its old-bundle.json.
 func (n *oldNetwork) upgradeReaders() (oldRound uint64) {
 	n.waitForScriptOutput(`"$PREVIOUS" price BTC-USD --checkpoint checkpoint.json`+n.formatReaderFlags(gatewayID), "BTC-USD")
 	n.waitForScriptOutput("oracle price BTC-USD --no-checkpoint"+n.formatReaderFlags(gatewayID), "BTC-USD")
 	n.killNodes(gatewayID)
 	n.startScript("exec oracle gateway --home " + n.manifest.Nodes[gatewayID].HomeDirectory)
-	return n.waitForNewRound(chain.Format1, 4)
+	oldRound = n.waitForNewRound(n.oldFormat, 4)
+	if n.oldFormat != chain.Format1 {
+		n.waitForScriptOutput(fmt.Sprint(`"$PREVIOUS" export `, oldRound, " --no-checkpoint --out old-bundle.json",
+			n.formatReaderFlags(0), "; echo exported"), "exported")
+	}
+	return oldRound
 }
 
 // waitForNewRound returns a round that is sampled from now on and prices BTC-USD, once the gateway has served it to this release's SDK.
@@ -172,6 +181,13 @@ func (n *oldNetwork) requireIntactHistory(oldRound uint64, auditedIDs ...int) {
 				"is verified")
 		}
 	}
+	if n.oldFormat == chain.FormatVersion {
+		n.waitForScriptOutput("oracle audit --bundle old-bundle.json --no-checkpoint --genesis devnet/genesis.json", "is verified")
+		// Programs of the previous release keep working.
+		flags := n.formatReaderFlags(gatewayID)
+		n.waitForScriptOutput(`"$PREVIOUS" price BTC-USD --checkpoint checkpoint.json`+flags, "BTC-USD")
+		n.waitForScriptOutput(fmt.Sprint(`"$PREVIOUS" audit --no-checkpoint `, newRound, flags), "is verified")
+	}
 }
 
 func getPreviousProtocol(t *testing.T) (protocol int) {
@@ -209,7 +225,7 @@ func TestUpgradeDuringARound(t *testing.T) {
 			if test.firstOldID == 1 {
 				// The previous protocol keeps its quorum, and finishes the round without the upgraded member.
 				process := n.startValidator(`"$PREVIOUS"`, 1)
-				n.waitForNewRound(chain.Format1, 3)
+				n.waitForNewRound(n.oldFormat, 3)
 				killProcess(t, process)
 			}
 			n.startValidator("oracle", 1)
@@ -254,7 +270,7 @@ func TestUpgradeOfALongChain(t *testing.T) {
 	n := startOldNetwork(t, 250*time.Millisecond)
 	oldRound := n.upgradeReaders()
 	for len(n.oldRounds) < minRoundCount {
-		n.waitForNewRound(chain.Format1, 4)
+		n.waitForNewRound(n.oldFormat, 4)
 		n.recordOldRounds(0)
 	}
 	n.killNodes(0, 1, 2, 3)
@@ -272,12 +288,12 @@ func TestUpgradeWithAQuorumThatNeedsAValidatorFromACheckpoint(t *testing.T) {
 	n.runScript(`"$PREVIOUS" committee propose --home devnet/validator-0 --remove-pair ETH-USD --out proposal.json
 		for id in 0 1 2; do "$PREVIOUS" committee approve proposal.json --home devnet/validator-$id; done`)
 	n.waitForScriptOutput(`"$PREVIOUS" committee status --home devnet/validator-0`, " active\n")
-	n.waitForNewRound(chain.Format1, 4)
+	n.waitForNewRound(n.oldFormat, 4)
 	n.waitForScriptOutput(`"$PREVIOUS" price BTC-USD --checkpoint late.json`+n.formatReaderFlags(0), "BTC-USD")
 	n.killNodes(3)
 	require.NoError(t, os.RemoveAll(n.manifest.Nodes[3].DataDirectory))
 	process := n.startValidator(`"$PREVIOUS"`, 3, "--checkpoint late.json")
-	n.waitForNewRound(chain.Format1, 4)
+	n.waitForNewRound(n.oldFormat, 4)
 	var pruned servedRound
 	n.fetchJSON(t, 3, fmt.Sprint("/v1/rounds/", oldRound), &pruned)
 	require.Equal(t, schema.CodePruned, pruned.Error.Code)
