@@ -12,9 +12,9 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
-var releaseOutput = flag.String("release-output", "", "a directory that receives the store for testdata/releases, in a checkout of a release")
+var releaseOutput = flag.String("release-output", "", "in a checkout of a release, the directory for its store of testdata/releases")
 
-// newFormat2ReleaseFixture writes 14 rounds with a handover, a restart, archives and packs, and returns the 2 rounds that the restart drops.
+// newFormat2ReleaseFixture writes 14 rounds with a handover, a restart, archives and packs. It returns the 2 dropped rounds.
 func newFormat2ReleaseFixture(t *testing.T) (f *fixture, orphans []*chain.Round) {
 	f = newFixture(t)
 	f.options.spanSize, f.options.packSize = 4, 4
