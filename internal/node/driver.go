@@ -229,8 +229,9 @@ func (d *driver) storeChain(output *replica.Output) error {
 		return err
 	}
 	for _, certified := range output.Certificates {
+		// The base may be damaged or pruned. No vote depends on its certificate, and the backfill searches for that again.
 		if err := d.store.PutCertificate(&certified.Header, &certified.Certificate); err != nil {
-			return fmt.Errorf("store the certificate of round %d: %w", certified.Round, err)
+			d.logger.Warn("cannot store the certificate of a restart's base", "round", certified.Round, "error", err)
 		}
 	}
 	return nil

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -132,4 +134,26 @@ func TestBaseOfARestartIsServedOnceItsOwnCertificateIsStored(t *testing.T) {
 			f.requireRoundResponse(1, http.StatusOK, base.Header.SealHash.String())
 		})
 	}
+}
+
+func TestCertificateOfAnUnreadableBaseStopsNoValidator(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	base, _ := f.builder.Extend(chaintest.Options{})
+	certified := chain.NewCertifiedHeader(base)
+	base.Certificate = f.builder.Restart(2)
+	successor, _ := f.builder.Extend(chaintest.Options{})
+	f.performOutput(&replica.Output{Rounds: []replica.Published{{Round: base}, {Round: successor}}})
+	f.requireRoundResponse(2, http.StatusOK, successor.Header.SealHash.String())
+
+	paths, err := filepath.Glob(filepath.Join(f.home.Directory, "data", "rounds", "*.rounds"))
+	require.NoError(t, err)
+	stored, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	stored[bytes.Index(stored, base.Header.SealHash[:])]++
+	require.NoError(t, os.WriteFile(paths[0], stored, 0o600))
+
+	f.performOutput(&replica.Output{Certificates: []chain.CertifiedHeader{certified}})
+	next := f.publishRounds(1)[0]
+	f.requireRoundResponse(3, http.StatusOK, next.Header.SealHash.String())
 }
