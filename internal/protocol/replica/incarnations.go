@@ -22,9 +22,9 @@ const (
 
 // incarnations is the state of following decided restarts, whether or not this node took part in them.
 type incarnations struct {
-	// proven is the highest restart of the tip's committee that is known to be decided.
-	proven uint64
-	// decision is that of proven until it is applied, or nil. isLinked means that its base links to the stored chain.
+	// proven is the highest restart of the tip's committee that is known to be decided, or nil. It keeps this node off dropped branches.
+	proven *restart.Ballot
+	// decision is the restart to apply next, or nil. isLinked means that its base links to the stored chain.
 	decision *restart.Ballot
 	isLinked bool
 	retry    peers.Retry
@@ -37,13 +37,37 @@ type incarnations struct {
 }
 
 func (i *incarnations) noteDecision(decision *restart.Ballot, isLinked bool) {
-	keepsLinked := i.decision != nil && i.isLinked && !isLinked
-	if decision.Incarnation > i.proven || decision.Incarnation == i.proven && !keepsLinked {
-		i.proven, i.decision, i.isLinked = decision.Incarnation, decision, isLinked
+	if i.isSuperseded(decision.Incarnation, &decision.Base.Header) {
+		return
+	}
+	if i.proven == nil || decision.Incarnation > i.proven.Incarnation {
+		i.proven = decision
+	}
+	if i.decision == nil || isLinked && !i.isLinked || isLinked == i.isLinked && decision.Incarnation >= i.decision.Incarnation {
+		i.decision, i.isLinked = decision, isLinked
 	}
 }
 
-// observePosition takes in the height that message names. The rounds of a peer in a superseded incarnation are not fetched.
+// isSuperseded reports whether the proven restart has dropped the restart of incarnation from base.
+// Restarts up to the incarnation of the proven base can lead to that base.
+func (i *incarnations) isSuperseded(incarnation uint64, base *chain.Header) bool {
+	return i.proven != nil && incarnation < i.proven.Incarnation && incarnation > i.proven.Base.Header.Incarnation &&
+		base.Hash() != i.proven.Base.Header.Hash()
+}
+
+// expireProvenRestart forgets a restart that no connected peer follows, because every disk that held its base may be lost.
+func (r *Replica) expireProvenRestart() {
+	proven := r.incarnations.proven
+	if proven == nil {
+		return
+	}
+	isFollower := func(p *peers.Peer) bool { return p.IsConnected && p.Incarnation >= proven.Incarnation }
+	if proven.Incarnation <= r.tip.Incarnation || !slices.ContainsFunc(r.peers.List, isFollower) {
+		r.incarnations.proven = nil
+	}
+}
+
+// observePosition takes in the height that message names. limitHeight applies to it.
 func (r *Replica) observePosition(p *peers.Peer, message *wire.Message) {
 	named := getNamedPosition(message)
 	if isForAnySlot(message) {
@@ -56,9 +80,14 @@ func (r *Replica) observePosition(p *peers.Peer, message *wire.Message) {
 	r.limitHeight(p)
 }
 
+// limitHeight keeps sync from fetching the rounds that a restart has dropped. Up to the base of the proven restart,
+// any peer is a source: only a faulty member may hold its decision.
 func (r *Replica) limitHeight(p *peers.Peer) {
-	if p.Incarnation < max(r.tip.Incarnation, r.incarnations.proven) {
+	switch proven := r.incarnations.proven; {
+	case p.Incarnation < r.tip.Incarnation:
 		p.Height = min(p.Height, r.tip.SealHeight())
+	case proven != nil && p.Incarnation < proven.Incarnation:
+		p.Height = min(p.Height, max(r.tip.Header.Height, proven.Base.Header.Height)+1)
 	}
 }
 
@@ -162,6 +191,7 @@ func (r *Replica) receiveIncarnationProof(p *peers.Peer, proof *wire.BallotProof
 
 // applyRestartDecision moves the tip to the base of a decided restart, or toward it, and reports whether it has.
 func (r *Replica) applyRestartDecision() bool {
+	r.expireProvenRestart()
 	state := &r.incarnations
 	decision := state.decision
 	switch {
@@ -186,6 +216,12 @@ func (r *Replica) hasHeader(header *chain.Header) bool {
 	return stored != nil && stored.Header.Hash() == header.Hash()
 }
 
+// hasParent reports whether header extends a stored round, as the store requires of it.
+func (r *Replica) hasParent(header *chain.Header) bool {
+	parent := r.readRound(header.Height - heightsPerRound)
+	return parent != nil && header.CheckParent(&parent.Header) == nil
+}
+
 // adoptBase makes the base of decision the tip. The base is a stored round, or the child of one.
 func (r *Replica) adoptBase(decision *restart.Ballot) bool {
 	base, header := decision.GetStorableBase(), &decision.Base.Header
@@ -197,7 +233,7 @@ func (r *Replica) adoptBase(decision *restart.Ballot) bool {
 	isHandover := header.NextCommitteeHash != r.tip.Committee.Hash()
 	switch {
 	case r.rewindTip(header.Height, header.Hash()):
-	case base != nil && r.rewindTip(header.Height-heightsPerRound, header.PreviousHash):
+	case base != nil && r.hasParent(header) && r.rewindTip(header.Height-heightsPerRound, header.PreviousHash):
 		transcript := decision.Transcript
 		if transcript == nil {
 			transcript = r.findTranscript(header)

@@ -23,6 +23,8 @@ const (
 	RefusalRestart
 	RefusalLostLog
 	RefusalFence
+	// RefusalUncertifiedHandover means that the former committee may have certified other rounds, which a header must not call skipped.
+	RefusalUncertifiedHandover
 	// RefusalStaleSeal means that the slot has sealed a round that its parent has passed, or that closed sets may allow no seal.
 	RefusalStaleSeal
 )
@@ -43,6 +45,8 @@ func (s *State) GetRefusal() Refusal {
 		return RefusalLostLog
 	case s.log.isClosed || s.stamp <= max(s.config.Fence.GetRound(s.tip.Committee), s.log.inheritedReservation):
 		return RefusalFence
+	case s.getHandoverRestart() != 0:
+		return RefusalUncertifiedHandover
 	case s.hasStaleSeal() || s.hasBlockedSeal():
 		return RefusalStaleSeal
 	case !s.tip.HasHistory():

@@ -119,7 +119,18 @@ func (s *State) GetMinRestart() uint64 {
 		return 0
 	}
 	highest := max(s.GetFence(s.tip.Committee), s.highestRound, s.log.enteredRestart, s.log.incarnation)
-	return max(highest+1, s.log.stamp)
+	return max(highest+1, s.log.stamp, s.getHandoverRestart())
+}
+
+// getHandoverRestart returns the former committee's restart on the tip, if the tip is a handover without its own certificate
+// and the next committee has not restarted yet. It returns 0 otherwise.
+func (s *State) getHandoverRestart() uint64 {
+	if header := s.tip.Header; header.IsHandover() && s.tip.Incarnation == header.Incarnation {
+		if round := s.config.GetRound(header.Height); round != nil {
+			return round.Certificate.Incarnation
+		}
+	}
+	return 0
 }
 
 // EnterRestart leaves all lower incarnations and logs that. It returns nil if the rules forbid it.

@@ -1,0 +1,137 @@
+package replica_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/restart"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+)
+
+// newDiskBuilder returns a builder with the genesis of a diskNetwork of four members.
+func newDiskBuilder() *chaintest.Builder {
+	builder := chaintest.NewBuilder(4, 1, 1000)
+	builder.Tip.Genesis.PeriodMs = period.Milliseconds()
+	builder.Tip.Header = builder.Tip.Genesis.Header()
+	return builder
+}
+
+// newNetworkWithRounds returns four stopped nodes that have stored rounds, a second before the next round is due.
+func newNetworkWithRounds(t *testing.T, builder *chaintest.Builder, rounds []*chain.Round) *diskNetwork {
+	n := newStoppedNetwork(t, builder.Tip.Genesis)
+	n.now.Wall = time.UnixMilli(n.genesis.SampleTimeMs(builder.Tip.MinRound())).Add(-time.Second)
+	for id := range 4 {
+		n.nodes = append(n.nodes, &diskNode{
+			key: chaintest.NewKey(id).PublicKey(), rounds: slices.Clone(rounds),
+			committees: slices.Collect(maps.Values(builder.Committees)),
+		})
+	}
+	return n
+}
+
+// newUncertifiedHandoverNetwork returns nodes whose tip, round 4, hands over with only the certificate of the restart incarnation.
+func newUncertifiedHandoverNetwork(t *testing.T, incarnation uint64) *diskNetwork {
+	builder := newDiskBuilder()
+	options := chaintest.Options{Approve: builder.NewCommittee(0, 4, []string{"ETH-USD"})}
+	var rounds []*chain.Round
+	for len(rounds) == 0 || !builder.Tip.Header.IsHandover() {
+		round, _ := builder.Extend(options)
+		rounds = append(rounds, round)
+	}
+	n := newNetworkWithRounds(t, builder, rounds)
+	require.Len(t, rounds, 4)
+	rounds[3].Certificate = builder.Restart(incarnation)
+	return n
+}
+
+// The members start before round 5 is due, so no fence applies. The former committee may have certified rounds 5 and 6.
+func TestRoundsBeforeTheRestartOfAnUncertifiedHandoverAreUnknown(t *testing.T) {
+	n := newUncertifiedHandoverNetwork(t, 7)
+	n.startNodes(0, 1, 2, 3)
+	n.requireHeight(10, 3*period)
+	header := &n.nodes[0].rounds[4].Header
+	require.EqualValues(t, 7, header.Round)
+	require.True(t, header.IsUnknown(5) && header.IsUnknown(6))
+}
+
+// Both committees have a restart 6. Only the logs of members 0 to 2 hold that of the second.
+func TestRestartOfTheNextCommitteeOutlastsAPowerLoss(t *testing.T) {
+	n := newUncertifiedHandoverNetwork(t, 6)
+	n.runFor(period / 2)
+	n.isDropped = func(_, _ int, message *wire.Message) bool { return message.GetEntry() != nil }
+	n.startNodes(0, 1, 2)
+	require.True(t, n.runUntil(2*period, func() bool {
+		return n.nodes[0].machine.Status().Incarnation == 6 && n.nodes[1].machine.Status().Incarnation == 6
+	}))
+	n.stopNodes(0, 1, 2)
+
+	n.isDropped = nil
+	n.startNodes(0, 1, 3)
+	n.requireHeight(10, 2*period)
+}
+
+// Member 3 alone holds the decision of a restart. It shows that to member 0, which lacks the base, and supplies no round.
+func TestProofOfARestartWithAnUnlinkedBaseStopsNoCatchUp(t *testing.T) {
+	for _, isDisconnected := range []bool{false, true} {
+		builder := newDiskBuilder()
+		rounds := builder.ExtendWithoutTranscripts(4)
+		n := newNetworkWithRounds(t, builder, rounds)
+		n.nodes[0].rounds = n.nodes[0].rounds[:1]
+		base := *rounds[3]
+		base.Certificate = builder.Restart(5)
+
+		n.startNodes(0)
+		for _, message := range []*wire.Message{
+			{Body: &wire.Message_Status{Status: &wire.Status{}}},
+			{Body: &wire.Message_IncarnationProof{IncarnationProof: restart.NewBaseBallot(&base).ProveHeader()}},
+		} {
+			message.Incarnation, message.Height = 5, 9
+			n.queueInput(0, func(machine *replica.Replica) {
+				if message.GetStatus() != nil {
+					machine.Connect(n.now, n.getKey(3))
+				}
+				machine.Receive(n.now, n.getKey(3), message)
+			})
+			n.runFor(10 * linkDelay)
+		}
+		if isDisconnected {
+			n.stopNodes(3)
+		}
+		n.startNodes(1, 2)
+		n.requireHeight(8, period/2)
+		n.requireHeight(10, 3*period)
+	}
+}
+
+// Member 3 has adopted the restart of the third branch. The chain ends on the second branch, whose restart has a lower number.
+func TestIntactMemberFollowsAnEarlierRestartToTheBaseOfALaterOne(t *testing.T) {
+	n := newDiskNetwork(t)
+	runRounds := func(ids ...int) {
+		n.startNodes(ids...)
+		n.runFor(4 * period)
+	}
+	restoreStart := n.backUpDisks(0, 1, 2)
+	n.runFor(3 * period)
+	restoreFirstBranch := n.backUpDisks(0, 1, 2)
+	n.stopNodes(3)
+	restoreStart()
+	runRounds(0, 1, 2)
+	restoreSecondBranch := n.backUpDisks(0, 1, 2)
+	restoreFirstBranch()
+	runRounds(0, 1, 2, 3)
+	n.stopNodes(3)
+	restoreSecondBranch()
+	runRounds(0, 1, 2)
+
+	runRounds(3)
+	require.Equal(t, n.nodes[0].rounds[len(n.nodes[0].rounds)-1].Header, n.nodes[3].rounds[len(n.nodes[3].rounds)-1].Header)
+	require.Empty(t, n.getWaitReason(3))
+	require.NoError(t, n.findFork())
+}
