@@ -11,6 +11,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL305](go-sdk-layers.md) | The last price of a pair that was delisted in format 1 is expensive | open. It loads every committee of version 1: 53 requests and 2.8 MB for 50 committees of 120 members. | `TestCostOfAReadIsIndependentOfTheLengthOfHistory` (`client`) |
 | [CO120](bugs/CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/protocol/scenarios/inclusion`) |
 | [CO300](overlap.md) | One Byzantine member of 5% slows a LAN | open. Each wait for a withheld entry lasts one unit, which has a floor of 220 ms. | None yet |
+| [CO312](bugs/CO312-waits-before-an-epoch-boundary.md) | Waits before each epoch boundary add up | open. Its fix changed a released signed format, and is undone. | expected failures: `TestKnownEpochBoundaryDelaysASample`, `TestKnownWaitsForCommitsBuildABacklogInShortEpochs` (`internal/protocol/scenarios/pacing`) |
 | [CO313](unlinked-rounds.md) | A lagging node stays behind | partly fixed. A validator now continues after rounds that every honest disk has lost. By reading, it still waits if it holds a dropped branch that is longer than the chain, and those disks have also lost that restart. [Two more cases](review-unlinked-rounds.md#what-remains) need a further restart or a crash during the jump. | `TestNeededNodeContinuesAfterRoundsThatEveryDiskHasLost` (`internal/protocol/scenarios/recovery`), `TestNeededMemberContinuesAfterRoundsThatNoMemberHas` (`internal/node`) |
 | [CO314](pacing-clock.md) | Late rounds at short periods | open. About one random seed in 1,500 with 5 members fails at 1 s or 500 ms: by KP15, by backlogs after a recovery, or by a fence that [outlasts a stall by a window](costs-of-a-start.md#the-untraced-seed-of-co314). | `oracle-sim trace 90227 --members 5 --period 1s` at efba6887, and `oracle-sim trace 6301233 --members 4 --period 500ms`, where clocks 29 s apart beside a faulty member unprice a round |
 | [CO316](cpu-per-round.md) | Rounds of 4,000 pairs back up on a saturated machine | partly fixed. With [packed reveals](reveals-on-disk.md), 120 validators of 4,000 pairs at 1 s keep up on one shared disk. A backlog still does not drain while an overload lasts. | `TestValidatorsThatStartTogetherSaveInDifferentRounds` (`internal/feed`), `TestPackedRevealsAreRestoredFromTheLogAndTheTranscript` (`internal/node`) |
@@ -219,7 +220,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CO250](bugs/CO250-copy-wins-after-a-host-crash.md) | a copy replaced its running original after other hosts had crashed | fixed | `TestOriginalKeepsItsConnectionWhileItPingsACrashedProcess` (`internal/p2p`) |
 | [CO310](review-overlap.md) | A node truncated a restart's base that it had synced with the restart's proof | fixed | `TestRestartProofBeforeItsSyncedBaseTruncatesNothing` (`internal/protocol/scenarios/pacing`) |
 | [CO311](review-overlap.md) | A handover to much faster clocks skips rounds | fixed | `TestHandoverToFasterClocksSkipsNoRound` (`internal/protocol/scenarios/pacing`), `TestRoundsReturnToTheirScheduleAfterAHandoverFromSlowClocks` (`internal/protocol/scenarios/pacing`) |
-| [CO312](review-overlap.md) | Waits before each epoch boundary add up | fixed | `TestEpochBoundariesDelayNoSample` (`internal/protocol/scenarios/pacing`), `TestWaitsForCommitsBuildNoBacklogInShortEpochs` (`internal/protocol/scenarios/pacing`) |
 | [CO315](costs-of-a-start.md) | A faulty peer could take every search of the stored restarts, and one step could read a whole gap | fixed | `TestFaultyPeersCannotTakeEverySearch` (`internal/protocol/restart/policy`), `TestRestartBeforeAGapIsProvenToAValidatorOnTheDroppedBranch` (`internal/node`) |
 | [CO400](one-agreement.md) | With a closure of different sets, faulty members could choose among their commits after a reveal | fixed | `TestFaultyMembersCannotChooseACommitAfterAReveal` (`internal/protocol/scenarios/voting`) |
 | [CO401](one-agreement.md) | A member could have its closed commit omitted after the reveals without being suspected | fixed | `TestCommitCannotBeWithdrawnAfterARevealWithoutATrace` (`internal/protocol/scenarios/voting`), `TestCommitCannotBeWithdrawnBehindAnOvertakenNotice` (`internal/protocol/scenarios/voting`) |
@@ -578,3 +578,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SO590](review-source-limits.md#the-rule-for-a-fast-clock) | With a fast clock, converted books refuted a fall although their rate had frozen before it | fixed. No release had it | `TestFastClockLetsNoConvertedBookRefuteAMoveSinceTheLastOrderOfItsRate` (`internal/feed`) |
 | [SO541](source-limits.md#wide-books-on-one-side-of-a-dispersed-market) | Wide books that overlapped on one side of a dispersed market gave narrow bounds, which missed it by 51 bps | fixed | `TestWideBooksThatOverlapOnOneSideOfADispersedMarketGiveWideBounds` (`internal/feed`) |
 | [T1](bugs/T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |
+| [OP700](bugs/OP700-release-changed-without-a-version.md) | Rounds of 0.3.0 failed their audit, and its peers were not refused (OP700 to OP703) | fixed | `TestGenesisSchedule` (`chain`), `make upgrade-from-b6434fc0` |
+| [RV2](bugs/RV2-request-outlives-its-connection.md) | A history request outlived its connection, and a late response answered the next one (RV8) | fixed | `TestRequestsEndWithTheirConnection`, `TestLateResponseDoesNotAnswerTheNextRequest` (`internal/historysync`) |
+| [RV9](bugs/RV9-reveal-lost-at-a-reconnection.md) | A reveal that a closed connection lost was not sent again (KN30) | fixed | `TestEntryIsSentAgainOnEachNewConnection` (`internal/protocol/replica`) |
+| [RV14](bugs/RV14-checks-that-could-not-fail.md) | Checks that could not fail (RV14 to RV16, SC5), and a timed check beside other tests (RV7) | fixed | See its file |
