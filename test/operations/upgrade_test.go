@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -37,6 +38,8 @@ type oldNetwork struct {
 	genesis  *chain.Genesis
 	// oldFormat is the signed format of the previous release.
 	oldFormat uint16
+	// prunedIDs are the nodes that keep no round before their checkpoints.
+	prunedIDs []int
 	// logFile holds the output of the devnet command.
 	logFile string
 	// oldRounds holds the `prices` of each round that a validator of the previous release has served.
@@ -157,6 +160,10 @@ func (n *oldNetwork) requireIntactHistory(oldRound uint64, auditedIDs ...int) {
 	newRound := n.waitForNewRound(chain.FormatVersion, 4)
 	require.Contains(n.t, n.oldRounds, oldRound)
 	for id := range n.manifest.Nodes {
+		if slices.Contains(n.prunedIDs, id) {
+			n.waitForServedRound(id, newRound)
+			continue
+		}
 		for number, expected := range n.oldRounds {
 			waitUntil(n.t, func(collect *assert.CollectT) {
 				var actual servedRound
@@ -306,6 +313,10 @@ func TestUpgradeWithAQuorumThatNeedsAValidatorFromACheckpoint(t *testing.T) {
 	n.startValidator("oracle", 3, "--checkpoint late.json")
 	n.waitForNewRound(chain.FormatVersion, 3)
 	n.startValidator("oracle", 2)
+	// Only the first round of format 2 needs the rounds before a checkpoint.
+	if n.oldFormat != chain.Format1 {
+		n.prunedIDs = []int{3}
+	}
 	n.requireIntactHistory(oldRound, 0, gatewayID)
 	n.runScript(fmt.Sprint("oracle history ETH-USD --no-checkpoint --from 1 --to ", oldRound, n.formatReaderFlags(gatewayID)))
 }
