@@ -80,9 +80,13 @@ func (m *manual) runPage(name string) {
 func newManual(t *testing.T) *manual {
 	network := apitest.NewNetwork(4, 1, time.Now().Add(-exportedRound*period))
 	network.Genesis.PeriodMs = period.Milliseconds()
+	// The engine's restarts need six fresh rounds.
+	network.Genesis.MaxClockSkewMs = 5 * period.Milliseconds()
 	network.Tip.Header = network.Genesis.Header()
-	addRound(network, exportedRound-10, parsePrice(t, "60000"))
-	addRound(network, exportedRound-1, chain.NoPrice)
+	addRound(network, exportedRound-100, parsePrice(t, "10000"))
+	addWideRound(network, exportedRound-90, parsePrice(t, "50000"))
+	addRound(network, exportedRound-80, chain.NoPrice)
+	addRound(network, exportedRound-5, chain.NoPrice)
 
 	programs := t.TempDir()
 	require.NoError(t, testbuild.BuildPrograms(programs, "cmd/oracle"))
@@ -120,7 +124,7 @@ func (m *manual) runCommand(line string) {
 	switch {
 	case strings.HasPrefix(line, "go run ./examples/"):
 		line = strings.Replace(line, "genesis.json", filepath.Join(m.directory, "genesis.json"), 1)
-		m.runService(m.repository, line, func(waitForText func(string)) { waitForText("opened 2000000 accounts") })
+		m.runService(m.repository, line, func(waitForText func(string) string) { waitForText("opened 2000000 accounts") })
 		return
 	case strings.HasPrefix(line, "go run . "):
 		m.runEngine(line)
@@ -136,15 +140,52 @@ func (m *manual) runCommand(line string) {
 	}
 }
 
-// runEngine checks that the engine values a pair without bounds at twice its last price, and acts on the next bounds.
+// runEngine checks that the engine values a pair without bounds at twice its last upper bound, wherever that is recorded,
+// and that it acts on the next bounds.
 func (m *manual) runEngine(line string) {
-	m.runService(m.directory, line, func(waitForText func(string)) {
-		waitForText("round 4710: liquidate insolvent, equity is at most -380000.00 USD")
-		waitForText("round 4710: 2 accounts are open")
+	// Only the history has the bound, which is above the last firm price.
+	m.expectValuation(line, "round 4706: liquidate insolvent, equity is at most -398000.00 USD")
+
+	// The pair has risen while the engine was stopped, so the saved bound is outdated.
+	addWideRound(m.network, exportedRound-3, parsePrice(m.t, "200000"))
+	addRound(m.network, exportedRound-1, chain.NoPrice)
+	m.node.Sync(m.t)
+	m.expectValuation(line, "round 4710: liquidate insolvent, equity is at most -92000.00 USD")
+
+	// Only the engine's file has the bound, because this gateway lacks the history.
+	gateway := m.network.StartNode(m.t, apitest.NodeOptions{FirstRound: exportedRound - 1})
+	gateway.Backfill(m.t)
+	m.expectValuation("go run . "+gateway.URL, "round 4710: liquidate insolvent, equity is at most -92000.00 USD")
+
+	// Nothing has the bound.
+	require.NoError(m.t, os.Remove(filepath.Join(m.directory, "bounds.json")))
+	m.runService(m.directory, "go run . "+gateway.URL, func(waitForText func(string) string) {
+		waitForText("round 4710: cannot value insolvent: BTC-USD has no known upper bound")
+		waitForText("round 4710: 3 accounts are open")
 		addRound(m.network, exportedRound, parsePrice(m.t, "79000"))
 		m.node.Sync(m.t)
+		gateway.Sync(m.t)
 		waitForText("round 4711: liquidate leveraged, equity is at most -1000.00 USD")
 		waitForText("round 4711: 1 accounts are open")
+	})
+}
+
+// expectValuation runs the engine for one round. A search that outlasts a second serves only the next round, so it then runs it again.
+func (m *manual) expectValuation(line, expected string) {
+	output := "cannot value"
+	for strings.Contains(output, "cannot value") {
+		m.runService(m.directory, line, func(waitForText func(string) string) { output = waitForText("accounts are open") })
+		require.NotContains(m.t, output, "cannot read")
+	}
+	require.Contains(m.t, output, expected)
+	require.Contains(m.t, output, "2 accounts are open")
+}
+
+// addWideRound adds a round whose bounds, at 200 bps, are too wide for a firm price.
+func addWideRound(network *apitest.Network, round uint64, estimate chain.Price) {
+	network.AddRound(chaintest.Options{
+		Round: round, Price: func(int, int) chain.Price { return estimate },
+		Bounds: func(int, int) chain.Bounds { return chain.Bounds{Lower: 150, Upper: 150} },
 	})
 }
 
@@ -153,7 +194,7 @@ func addRound(network *apitest.Network, round uint64, price chain.Price) {
 }
 
 // runService runs a command that does not exit by itself, until check returns.
-func (m *manual) runService(directory, line string, check func(waitForText func(string))) {
+func (m *manual) runService(directory, line string, check func(waitForText func(string) string)) {
 	ctx, cancel := context.WithTimeout(m.t.Context(), commandTimeout)
 	defer cancel()
 	command := m.newCommand(ctx, directory, line)
@@ -164,11 +205,12 @@ func (m *manual) runService(directory, line string, check func(waitForText func(
 
 	lines := bufio.NewScanner(pipe)
 	var output strings.Builder
-	check(func(expected string) {
+	check(func(expected string) string {
 		for !strings.Contains(output.String(), expected) {
 			require.True(m.t, lines.Scan(), "%s ended without %q:\n%s", line, expected, &output)
 			output.WriteString(lines.Text() + "\n")
 		}
+		return output.String()
 	})
 	cancel()
 	require.ErrorContains(m.t, command.Wait(), "killed")

@@ -34,3 +34,20 @@ alternating with 9cdf2d5 on a shared machine (load average 3 of 32). The costs o
 ## Wrong guess
 
 `NoPrice.Float64()` is NaN, not 0. With it, the first version again skipped every account without a price. The tests on plain numbers passed; those that start from a `chain.Result` failed.
+
+## The last upper bound
+
+[SO601](bugs/SO601-restarted-engine-loses-last-bound.md) showed that an engine must know the last upper bound across its own restart. These options were compared by cases.
+
+| Source of the bound | Why it is not enough |
+|---|---|
+| The last firm price (0.3.0) | A thin pair has none, and a pair can move far with wide bounds |
+| Nothing, and the account stays open | One dollar in a closed market shields an account after each restart, and for good after a delisting |
+| A file of the engine | It is outdated if the pair moved while the engine was down or skipped rounds, and empty at the first start |
+| A search of the history at each start | A gateway that started from a checkpoint lacks the rounds, and a delisted pair's search grows without limit |
+| A field of each result, like `last_priced_round` | It changes the signed format |
+| The file, with the round up to which it holds, and a search of the rest | Chosen |
+
+The search runs beside the loop, because a first one can be long. The loop waits a second for it: an engine that always skips rounds would otherwise never have a current answer.
+A pair that has never had an upper bound counted as zero. It now keeps the account open, and the rule tells a venue not to accept it.
+The margin of format 1 is now 200 bps ([KN12](bugs/KN12-margin-of-format-1.md)).

@@ -36,8 +36,8 @@ func TestCrashLiquidatesOnlyInAFreshPricedRound(t *testing.T) {
 	}{
 		{chain.NoPrice, 0, "no prices to open accounts at"},
 		{chain.MaxPrice, 0, "opened 300 accounts"},
-		{chain.MinPrice, time.Minute, "halted, no liquidations: round 300 is stale"},
 		{chain.NoPrice, 0, ": 0 liquidated, 300 open, 300 of them with an unbounded position"},
+		{chain.MinPrice, time.Minute, "halted, no liquidations: round 400 is stale"},
 		{chain.MinPrice, 0, ": 200 liquidated, 100 open, 0 of them with an unbounded position"},
 	} {
 		network.AddRound(chaintest.Options{Round: 100 * uint64(index+1), Price: func(int, int) chain.Price { return step.price }})

@@ -114,7 +114,7 @@ func TestNewQuoteConvertsBothFormats(t *testing.T) {
 		result   chain.Result
 		expected []float64
 	}{
-		"format 1 price":    {chain.Result{Price: price, Low: price, High: price}, []float64{201, 200, 202.005}},
+		"format 1 price":    {chain.Result{Price: price, Low: price, High: price}, []float64{201, 201 / 1.02, 205.02}},
 		"format 1 no_price": {chain.Result{}, []float64{0, 0, 0}},
 		"closed market":     {chain.Result{Reason: chain.MarketClosed}, []float64{0, 0, 0}},
 		"wide bounds":       {newResult(50, 100, 4*time.Minute), []float64{201, 200, 203.01}},

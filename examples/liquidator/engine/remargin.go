@@ -19,6 +19,9 @@ type Round struct {
 	Pairs   []string
 	// Quotes has one element per pair.
 	Quotes []Quote
+	// LastUpperBounds holds the newest upper bound of pairs up to this round, including the rounds that the book has skipped.
+	// It is +Inf while those rounds are unread, which keeps every account with that collateral open.
+	LastUpperBounds map[string]float64
 }
 
 // NewRound converts the verified results of a round of either format, one for each of pairs.

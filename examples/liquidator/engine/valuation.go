@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// format1Tolerance is the ratio within which a price of format 1, which has no bounds, is promised to match the market.
-	format1Tolerance = 1.005
+	// format1Tolerance is the ratio within which a price of format 1, which has no bounds, is assumed to match the market.
+	// It is three times the largest measured error (journal/liquidation-rule.md).
+	format1Tolerance = 1.02
 	// gapFactor bounds the rise of an asset while it has no upper bound. A larger rise can cause a wrongful liquidation.
 	gapFactor = 2
 )
@@ -65,6 +66,11 @@ func indexByPair[T any](book *Book, pairs []string, values []T) []T {
 // A missing bound credits a position with a gain of its whole last value: collateral doubles, and a debt vanishes.
 // So a small position delays a liquidation only by its own size, and an account that rests on the position stays open.
 func (b *Book) updateValuations(round Round) []valuation {
+	for pair, upper := range round.LastUpperBounds {
+		if index, isKnown := b.pairIndexes[pair]; isKnown {
+			b.lastUpperBounds[index] = upper
+		}
+	}
 	var valuations []valuation
 	for index, quote := range indexByPair(b, round.Pairs, round.Quotes) {
 		b.lastUpperBounds[index] = cmp.Or(quote.Upper, b.lastUpperBounds[index])

@@ -11,7 +11,7 @@ import { startDevnet } from "../support/devnet.js";
 const runFile = promisify(execFile);
 const PACKAGE_URL = new URL("../../", import.meta.url);
 const PACKAGE_SOURCES = ["package.json", "package-lock.json", ".npmrc", "tsconfig.json", "tsconfig.build.json", "src"];
-const LOG_LISTING = '$& console.log("listed:", snapshot.isListed("UNSOURCED-USD"));';
+const LOG_LISTING = '$& console.log("listed:", snapshot.isListed("EUR-USD"));';
 
 const readme = await readFile(new URL("README.md", PACKAGE_URL), "utf8");
 const snippets = Array.from(readme.matchAll(/^```\w+\n(.*?)^```/gms), ([, text]) => text ?? "");
@@ -53,26 +53,20 @@ test("every snippet of the README runs", { timeout: 600_000 }, async (context) =
   await runFile("bash", ["-ec", installation], { cwd: sourceDirectory, env });
 
   await writeFile(join(projectDirectory, "read.mjs"), singleRead);
-  await writeFile(
-    join(projectDirectory, "engine.mjs"),
-    engine.replace("EUR-USD", "UNSOURCED-USD").replace("round = snapshot.round;", LOG_LISTING),
-  );
+  await writeFile(join(projectDirectory, "engine.mjs"), engine.replace("round = snapshot.round;", LOG_LISTING));
 
   await context.test("the single read prints a price", async (readContext) => {
     await startProgram(readContext, projectDirectory, ["read.mjs", gateway.api_url])(/countedWeight: \d+/);
   });
 
-  await context.test(
-    "the engine starts without a checkpoint, and no unlisted or unpriced pair shields an account",
-    async (runContext) => {
-      const waitForLine = startProgram(runContext, projectDirectory, ["engine.mjs", gateway.api_url]);
-      await waitForLine(/^\d+ insolvent liquidate$/);
-      await devnet.approveChange("--add-pair", "UNSOURCED-USD");
-      await waitForLine(/^listed: true$/);
-      await waitForLine(/^\d+ insolvent liquidate$/);
-      await waitForLine(/^\d+ healthy keep$/);
-    },
-  );
+  await context.test("the engine starts without a checkpoint, and a delisted pair shields no account", async (runContext) => {
+    const waitForLine = startProgram(runContext, projectDirectory, ["engine.mjs", gateway.api_url]);
+    await waitForLine(/^\d+ insolvent liquidate$/);
+    await devnet.approveChange("--remove-pair", "EUR-USD");
+    await waitForLine(/^listed: false$/);
+    await waitForLine(/^\d+ insolvent liquidate$/);
+    await waitForLine(/^\d+ healthy keep$/);
+  });
 
   await context.test("the engine restarts from its checkpoint, and survives a failed save and a halt", async (runContext) => {
     assert.match(await readFile(join(projectDirectory, "checkpoint.json"), "utf8"), /"terms"/);
@@ -80,6 +74,7 @@ test("every snippet of the README runs", { timeout: 600_000 }, async (context) =
     await mkdir(join(projectDirectory, "checkpoint.new"));
     const waitForLine = startProgram(runContext, projectDirectory, ["engine.mjs", gateway.api_url]);
     await waitForLine(/EISDIR/, "stderr");
+    await waitForLine(/^\d+ insolvent liquidate$/);
 
     process.kill(gateway.pid, "SIGSTOP");
     await waitForLine(/^engine paused: stale$/).finally(() => process.kill(gateway.pid, "SIGCONT"));

@@ -1,0 +1,61 @@
+package engine
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+)
+
+// The collateral rises tenfold with wide bounds while the engine skips rounds, and then loses its bounds.
+func TestLastUpperBoundIncludesSkippedRounds(t *testing.T) {
+	network := apitest.NewNetwork(4, 1, time.Now())
+	addRound := func(price chain.Price) Round {
+		round := network.AddRound(chaintest.Options{
+			Price:  func(int, int) chain.Price { return price },
+			Bounds: func(int, int) chain.Bounds { return chain.Bounds{Lower: 200, Upper: 200} },
+		})
+		return NewRound(round.Header.Round, []string{"BTC-USD"}, round.Results)
+	}
+	low, err := chain.ParsePrice("100")
+	require.NoError(t, err)
+	high, err := chain.ParsePrice("1000")
+	require.NoError(t, err)
+	node := network.StartNode(t, apitest.NodeOptions{})
+	oracle, err := client.New(client.Options{Genesis: network.Genesis, Endpoints: []string{node.URL}, Now: network.Now})
+	require.NoError(t, err)
+	defer oracle.Close()
+
+	tracker := boundTracker{}
+	book := newBook([]string{"BTC-USD"}, []float64{100}, []account{
+		{collateralPairs: [2]uint16{0, 1}, collateralQuantities: [2]float64{1}, debtPair: 1, debtQuantity: 900},
+		{collateralPairs: [2]uint16{0, 1}, collateralQuantities: [2]float64{1}, debtPair: 1, debtQuantity: 9000},
+	})
+	tracker.updateBounds(t.Context(), oracle, addRound(low), 0)
+	expectedUpper := addRound(high).Quotes[0].Upper
+	round := addRound(chain.NoPrice)
+
+	// The node lacks the skipped round.
+	round.LastUpperBounds = tracker.updateBounds(t.Context(), oracle, round, round.Number-1)
+	require.Equal(t, math.Inf(1), round.LastUpperBounds["BTC-USD"])
+	result, err := book.Remargin(round)
+	require.NoError(t, err)
+	require.Empty(t, result.Liquidated)
+
+	round = addRound(chain.NoPrice)
+	node.Sync(t)
+	for deadline := time.Now().Add(time.Minute); round.LastUpperBounds == nil || math.IsInf(round.LastUpperBounds["BTC-USD"], 1); {
+		require.True(t, time.Now().Before(deadline), "the skipped rounds remain unread")
+		round.LastUpperBounds = tracker.updateBounds(t.Context(), oracle, round, round.Number-1)
+	}
+	require.InDelta(t, expectedUpper, round.LastUpperBounds["BTC-USD"], 1e-9)
+	result, err = book.Remargin(round)
+	require.NoError(t, err)
+	require.Equal(t, []int{1}, result.Liquidated)
+}
