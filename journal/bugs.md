@@ -582,3 +582,5 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [RV2](bugs/RV2-request-outlives-its-connection.md) | A history request outlived its connection, and a late response answered the next one (RV8) | fixed | `TestRequestsEndWithTheirConnection`, `TestLateResponseDoesNotAnswerTheNextRequest` (`internal/historysync`) |
 | [RV9](bugs/RV9-reveal-lost-at-a-reconnection.md) | A reveal that a closed connection lost was not sent again (KN30) | fixed | `TestEntryIsSentAgainOnEachNewConnection` (`internal/protocol/replica`) |
 | [RV14](bugs/RV14-checks-that-could-not-fail.md) | Checks that could not fail (RV14 to RV16, SC5), and a timed check beside other tests (RV7) | fixed | See its file |
+| [SO601, CL601, US600](bugs/SO601-restarted-engine-loses-last-bound.md) | After its own restart, the documented engine liquidated a healthy account | fixed | `TestEverySnippetOfTheManualRuns` (`examples`), `sdk/typescript/test/live/readme-engine.test.ts` |
+| [KN12](bugs/KN12-margin-of-format-1.md) | The liquidation rule's margin for format 1 was below a measured error | fixed. An asset that doubles without bounds remains the rule's assumption | `TestNewQuoteConvertsBothFormats` (`examples/liquidator/engine`) |
