@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 
@@ -58,14 +59,26 @@ func (s *Server) selectCalldataRound(r *request) (selectedRound, error) {
 	if afterMs == noTime || r.err != nil {
 		return s.selectRound(r, []string{})
 	}
-	parent, err := s.loadRoundAtTime(r, afterMs-1, representation{pairs: []string{}})
+	if s.getServedHeader().TimestampMs < afterMs {
+		_, _, err := s.getLatestRound(0)
+		return selectedRound{}, cmp.Or(err, store.ErrNotPublished)
+	}
+	var first *chain.Round
+	err := s.workers.RunStep(r.Context(), func() error {
+		// As in provePriceAfter, the parent needs no certificate.
+		parent, err := s.store.RoundAtOrBeforeTime(afterMs - 1)
+		if err == nil {
+			first, err = s.store.RoundAtHeight(parent.Header.Height + 2)
+		}
+		return err
+	})
 	if err != nil {
 		return selectedRound{}, err
 	}
-	if parent.next == nil {
-		return selectedRound{}, store.ErrNotPublished
+	if header := &first.Header; header.FollowsRestart() && afterMs <= s.options.Genesis.SampleTimeMs(header.Incarnation) {
+		return selectedRound{}, &store.UnknownError{Round: header.PreviousRound + 1, NextRound: header.Round}
 	}
-	round, err := s.loadRound(r.Context(), parent.next.Round, representation{pairs: []string{}})
+	round, err := s.loadRound(r.Context(), first.Header.Round, representation{pairs: []string{}})
 	return selectedRound{encodedRound: round, age: historical}, err
 }
 

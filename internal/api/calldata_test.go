@@ -46,6 +46,17 @@ func TestCalldataProvesTheSelectedRound(t *testing.T) {
 	require.Nil(t, getJSON[answer](t, node.URL+"/v1/calldata?pairs=BTC-USD"+afterRound2).Stale)
 }
 
+func TestCalldataAfterATimeNeedsNoCertificateOfTheParent(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(2)
+	handover, tip := network.HandOver(10, network.Tip.Committee.Pairs), network.Tip
+	handover.Certificate = network.Restart(tip.MinRound())
+	network.Tip = tip
+	first := network.AddRound(chaintest.Options{})
+	url := network.StartNode(t, apitest.NodeOptions{}).URL + "/v1/calldata?pairs=BTC-USD&after_ms="
+	require.EqualValues(t, first.Header.Round, getJSON[map[string]any](t, fmt.Sprint(url, first.Header.TimestampMs))["round"])
+}
+
 func TestCalldataIsFlaggedIfItsRoundBecomesStaleDuringTheWaitForLateVotes(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(2)
