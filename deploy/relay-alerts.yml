@@ -37,6 +37,12 @@ groups:
         annotations:
           summary: The verifier is on another branch than the oracle's nodes, and still serves prices. Pause its consumers.
 
+      - alert: OracleVerifierUncompared
+        expr: oracle_relay_uncompared_seconds > 120
+        labels: {severity: critical}
+        annotations:
+          summary: A header of the verifier could not be compared with the oracle's chain, so a forged one would go unnoticed. The relayer's log names the cause.
+
       - alert: OracleVerifierStopped
         expr: oracle_relay_verifier_status{status!="active"} == 1
         labels: {severity: critical}

@@ -13,6 +13,8 @@ tests:
       - {series: 'oracle_relay_overdue_seconds{instance="bad"}', values: 0+60x10}
       - {series: 'oracle_relay_diverged{instance="good"}', values: 0x9 1}
       - {series: 'oracle_relay_diverged{instance="bad"}', values: 1x10}
+      - {series: 'oracle_relay_uncompared_seconds{instance="good"}', values: 30x10}
+      - {series: 'oracle_relay_uncompared_seconds{instance="bad"}', values: 0+60x10}
       - {series: 'oracle_relay_min_balance_ether{instance="good"}', values: 0.5x10}
       - {series: 'oracle_relay_verifier_status{instance="good", status="active"}', values: 1x10}
       - {series: 'oracle_relay_min_balance_ether{instance="bad"}', values: 0.5x10}
@@ -26,4 +28,5 @@ tests:
           - {labels: '{alertname="OracleRelayFailing", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleRelayOverdue", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleVerifierDiverged", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleVerifierUncompared", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleVerifierStopped", instance="bad"}', value: 1}

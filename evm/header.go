@@ -3,11 +3,15 @@ package evm
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	blst "github.com/supranational/blst/bindings/go"
 
 	"github.com/pico-markets/oracle/chain"
 )
+
+// signersOffset is that of the bitmap in an encoded certificate.
+const signersOffset = 117
 
 // EncodeHeader returns the summary and the body of a header of format 2.
 func EncodeHeader(header *chain.Header) []byte {
@@ -45,11 +49,19 @@ func EncodeCertificate(header *chain.Header, certificate *chain.Certificate, com
 	if !options.IncludeKeys {
 		return data, nil
 	}
+	return AppendNonSignerKeys(data, committee)
+}
+
+// AppendNonSignerKeys completes the encoding of a certificate of committee that lacks the keys.
+func AppendNonSignerKeys(certificate []byte, committee *chain.Committee) ([]byte, error) {
+	if len(certificate) < signersOffset {
+		return nil, fmt.Errorf("the certificate has %d bytes, expected at least %d", len(certificate), signersOffset)
+	}
 	var nonSigners []int
 	for index := range committee.Members {
-		if !certificate.Signers.Has(index) {
+		if !chain.Bitmap(certificate[signersOffset:]).Has(index) {
 			nonSigners = append(nonSigners, index)
 		}
 	}
-	return appendKeys(data, committee, nonSigners)
+	return appendKeys(slices.Clip(certificate), committee, nonSigners)
 }

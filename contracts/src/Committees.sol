@@ -82,7 +82,7 @@ library Committees {
     /// @dev `signers` is a bitmap, followed by the keys of the non-signers as in verifyKeys, or by nothing if those are stored.
     function aggregateKeys(address table, bytes calldata signers) internal view returns (uint256 sum) {
         unchecked {
-            uint256 memberCount = readField(table, MEMBER_COUNT_OFFSET, 2);
+            uint256 memberCount = countMembers(table);
             uint256[] memory indexes = listNonSigners(signers, memberCount);
             bytes calldata keys = signers[(memberCount + 7) / 8:];
             sum = Bls.newSum();
@@ -99,6 +99,10 @@ library Committees {
     /// @notice Returns the hash of the committee.
     function getHash(address table) internal view returns (bytes32) {
         return bytes32(readField(table, HASH_OFFSET, 32));
+    }
+
+    function countMembers(address table) internal view returns (uint256) {
+        return readField(table, MEMBER_COUNT_OFFSET, 2);
     }
 
     /// @notice Returns the number of members whose keys are not stored. They are the committee's first ones.
@@ -191,7 +195,7 @@ library Committees {
                 Bls.addKey(sum, record + 8);
                 keys = keys[RECORD_SIZE:];
             }
-            bytes32 root = Merkle.computeRoot(entries, readField(table, MEMBER_COUNT_OFFSET, 2), keys);
+            bytes32 root = Merkle.computeRoot(entries, countMembers(table), keys);
             if (root != bytes32(readField(table, KEY_ROOT_OFFSET, 32))) revert Merkle.InvalidProof();
         }
     }

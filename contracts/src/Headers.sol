@@ -108,6 +108,13 @@ library Headers {
         verifyVote(abi.encodePacked(certificate[:16], uint8(FINALIZE), uint32(viewNumber), blockHash), certificate, networkId, table);
     }
 
+    /// @notice Returns a verified certificate of the committee in `table` up to the end of its bitmap.
+    function removeKeys(bytes calldata certificate, address table) internal view returns (bytes calldata) {
+        unchecked {
+            return certificate[:SIGNERS_OFFSET + (Committees.countMembers(table) + 7) / 8];
+        }
+    }
+
     /// @notice Returns the leaf that `proof`, a leaf and its path, places at the height of `earlier` in the history of `later`.
     function verifyHistoryLeaf(Header memory later, Header memory earlier, bytes calldata proof) internal pure returns (bytes32 leaf) {
         if (!later.hasBody || proof.length < 32 || earlier.height < 2) revert Merkle.InvalidProof();

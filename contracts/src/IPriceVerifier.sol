@@ -24,7 +24,7 @@ struct Price {
 
 /// @notice The functions that a consumer calls.
 interface IPriceVerifier {
-    /// @notice The round has no estimate for the pair, or no round with the pair was submitted.
+    /// @notice The round has no estimate for the pair, no round with the pair was submitted, or a restart has voided it.
     error NoPrice();
     /// @notice A bound is missing or further than `toleranceBps` from the estimate.
     error TooUncertain(uint256 toleranceBps);

@@ -22,7 +22,7 @@ struct Checkpoint {
     bytes32 nextCommitteeHash;
 }
 
-/// @notice Every status but Active is permanent.
+/// @notice Every status but Active is permanent. Only a verifier of version 1 stops as Truncated.
 enum Status {
     Active,
     Forked,
@@ -63,6 +63,8 @@ abstract contract LightClient {
     /// @dev A block's timestamp is that of the start of its slot, and so precedes the rounds of its last transactions.
     uint256 private constant MAX_BLOCK_LAG_MS = 15_000;
 
+    /// @notice Version 1 lacks this constant.
+    uint256 public constant VERSION = 2;
     bytes32 public immutable NETWORK_ID;
     /// @notice The round of the header that the deployer has trusted. Only later rounds count, as prices or as evidence.
     uint256 public immutable CHECKPOINT_ROUND;
@@ -71,10 +73,18 @@ abstract contract LightClient {
     uint256 public immutable MAX_UPDATE_AGE;
     uint256 private immutable GENESIS_TIME_MS;
     uint256 private immutable PERIOD_MS;
-    uint256 internal immutable MAX_CLOCK_SKEW_MS;
+    uint256 private immutable MAX_CLOCK_SKEW_MS;
 
     Tip internal tip;
     address private table;
+    /// @dev The time of the newest tip that a restart may have dropped.
+    uint40 private droppedTime;
+    /// @dev The round of the newest restart whose certificate has proven a handover. It may have dropped any earlier header.
+    uint40 private baseRestart;
+    /// @dev The hash of the certified header that names the active committee, or 0. That committee cannot verify it.
+    bytes32 private termParentHash;
+    /// @dev The complement of the droppedTime that this transaction has replaced, or 0.
+    uint256 private transient replacedDroppedTime;
     mapping(bytes32 committeeHash => RetiredTerm term) public retiredTerms;
     /// @notice The tip at each caller's last call of pinTip.
     mapping(address caller => Tip pinnedTip) public pinnedTips;
@@ -83,6 +93,10 @@ abstract contract LightClient {
 
     event CommitteeActivated(bytes32 indexed committeeHash, uint256 previousRound);
     event RestartFollowed(uint256 incarnation);
+    /// @notice A restart may have dropped the accepted rounds up to `lastRound`, so their stored results are void.
+    event RoundsDropped(uint256 lastRound);
+    /// @notice `evidence` is the header's summary and its certificate without keys, for submitFork after the tip has moved on.
+    event HeaderAccepted(bytes evidence);
     event VerifierStopped(Status status);
 
     /// @notice The verifier accepts and serves nothing any more.
@@ -122,10 +136,12 @@ abstract contract LightClient {
         header.timestampMs = checkpoint.timestampMs;
         setTip(header, computeTime(header), false);
         checkActive();
+        termParentHash = checkpoint.hash;
         activateCommittee(checkpoint.nextCommitteeHash, committee);
     }
 
-    /// @notice Replaces the committee by the successor that its last header names. Stops the verifier if it has accepted a later round.
+    /// @notice Replaces the committee by the successor that its last header names. Stops the verifier if that header contradicts
+    /// the tip, and no restart explains it.
     /// @param encodedHeader The summary and the body.
     /// @param committee The successor's summary, and y.c0[48] y.c1[48] of its negated key sum.
     function submitHandover(bytes calldata encodedHeader, bytes calldata certificate, bytes calldata committee) external {
@@ -135,11 +151,16 @@ abstract contract LightClient {
         checkFollowsCheckpoint(header);
         if (header.incarnation > tip.incarnation) revert WrongIncarnation(header.incarnation, tip.incarnation);
         uint256 restart = header.verifyLink(certificate, NETWORK_ID, table);
-        bool isNext = header.round > tip.round && !tip.isHandover && header.incarnation == tip.incarnation;
-        if (!isNext && !isSameHeader(tip, header)) return stop(Status.Forked);
+        if (!isSameHeader(tip, header)) {
+            bool isNext = header.round > tip.round && header.previousRound >= tip.round && header.incarnation == tip.incarnation;
+            if (tip.isHandover || !isNext && restart <= tip.round) return stop();
+            if (!isNext) dropRounds();
+        }
 
         uint256 endRound = restart == 0 ? header.round : restart;
         checkNotFuture(endRound);
+        if (restart > baseRestart) baseRestart = uint40(restart);
+        termParentHash = restart == 0 ? header.hash : bytes32(0);
         uint256 time = computeTime(header);
         uint256 evidenceDeadline = min(block.timestamp + EVIDENCE_PERIOD, time + TRUST_PERIOD);
         retiredTerms[table.getHash()] = RetiredTerm(table, uint40(endRound), uint40(evidenceDeadline), restart != 0, header.hash);
@@ -147,21 +168,30 @@ abstract contract LightClient {
         activateCommittee(header.nextCommitteeHash, committee);
     }
 
-    /// @notice Moves to a header of any incarnation if the tip is in its history, and stops the verifier if not.
+    /// @notice Moves to a header of any incarnation if the tip is in its history. If a restart has dropped the tip, it also voids
+    /// the stored results. Otherwise it stops the verifier.
     /// @param encodedHeader The summary and the body of a header of the active committee.
-    /// @param encodedAncestor The same for the first header of its chain from the tip's round on.
+    /// @param encodedAncestor The same for the first header of its chain from the tip's round on. It and the proof may be empty
+    /// if a restart follows the tip, which then counts as dropped.
     /// @param proof The ancestor's leaf and path in the header's history. It is empty if they are the same header.
     function submitHistory(bytes calldata encodedHeader, bytes calldata certificate, bytes calldata encodedAncestor, bytes calldata proof)
         external
     {
         checkActive();
         Header memory header = Headers.decodeWithBody(encodedHeader);
-        Status status = compareHistory(tip, header, certificate, encodedAncestor, proof);
-        if (status != Status.Active) return stop(status);
-        if (header.round == tip.round) return;
-        if (tip.isHandover) return stop(Status.Forked);
+        uint256 restart = header.verifyLink(certificate, NETWORK_ID, table);
+        if (tip.isHandover) checkNotDropped(header);
+        Status status = compareHistory(tip, header, restart, encodedAncestor, proof);
+        if (status == Status.Active && header.round == tip.round) return;
+        if (status == Status.Forked || tip.isHandover) return stop();
         uint256 time = computeTime(header);
         if (!header.isHandover) checkFresh(time);
+        if (status == Status.Truncated) dropRounds();
+        if (restart > baseRestart) {
+            checkNotFuture(restart);
+            baseRestart = uint40(restart);
+        }
+        if (restart == 0) emitHeader(encodedHeader, certificate);
         if (header.incarnation != tip.incarnation) emit RestartFollowed(header.incarnation);
         setTip(header, time, header.isHandover);
     }
@@ -176,9 +206,13 @@ abstract contract LightClient {
         external
     {
         checkActive();
-        Status status = compareHistory(pinnedTips[msg.sender], Headers.decodeWithBody(encodedHeader), certificate, encodedAncestor, proof);
-        if (status == Status.Active) revert NotFork();
-        stop(status);
+        Header memory header = Headers.decodeWithBody(encodedHeader);
+        uint256 restart = header.verifyLink(certificate, NETWORK_ID, table);
+        Tip storage pinned = pinnedTips[msg.sender];
+        if (pinned.round < baseRestart || compareHistory(pinned, header, restart, encodedAncestor, proof) != Status.Forked) {
+            revert NotFork();
+        }
+        stop();
     }
 
     /// @notice Proves a past round by the history of a current header, so that provePriceAfter accepts it without its own certificate.
@@ -190,7 +224,8 @@ abstract contract LightClient {
         checkActive();
         Header memory header = Headers.decodeWithBody(encodedHeader);
         Header memory ancestor = Headers.decodeWithBody(encodedAncestor);
-        if (!acceptHeader(header, computeTime(header), certificate)) return;
+        if (ancestor.round < CHECKPOINT_ROUND) revert OutdatedHeader(ancestor.round, CHECKPOINT_ROUND);
+        if (!acceptHeader(header, computeTime(header), encodedHeader, certificate)) return;
         bytes32 leaf = header.verifyHistoryLeaf(ancestor, proof);
         if (!ancestor.hasLeaf(leaf)) revert Merkle.InvalidProof();
         // A base may never have had a certificate. Its leaf is marked, unless it is a handover.
@@ -219,7 +254,7 @@ abstract contract LightClient {
         earlier.verifyFinal(certificates[0], NETWORK_ID, findEvidenceTable(committeeHashes[0], earlier));
         later.verifyFinal(certificates[1], NETWORK_ID, findEvidenceTable(committeeHashes[1], later));
         if (!earlier.isFork(later, committeeHashes[0] == committeeHashes[1], proof)) revert NotFork();
-        stop(Status.Forked);
+        stop();
     }
 
     /// @notice Stops the verifier, given a header of a committee that has retired within the last day, and that contradicts
@@ -232,7 +267,7 @@ abstract contract LightClient {
         checkFollowsCheckpoint(header);
         if (header.hash == term.handoverHash || !header.isHandover && header.round < term.endRound) revert NotFork();
         header.verifyLink(certificate, NETWORK_ID, term.table);
-        stop(Status.Forked);
+        stop();
     }
 
     /// @notice Stores the keys of up to 120 more members, from the last one backwards. Once all are stored, certificates need no keys.
@@ -250,8 +285,13 @@ abstract contract LightClient {
     }
 
     /// @notice Verifies the certificate of `header`, whose result of computeTime is `time`, and moves the tip to it if it is newer.
+    /// @param encodedHeader It starts with the header's summary.
     /// @return isAccepted It is false if the header proves a fork, which has then stopped the verifier.
-    function acceptHeader(Header memory header, uint256 time, bytes calldata certificate) internal returns (bool isAccepted) {
+    function acceptHeader(Header memory header, uint256 time, bytes calldata encodedHeader, bytes calldata certificate)
+        internal
+        returns (bool isAccepted)
+    {
+        if (header.isHandover && header.hash == termParentHash) return true;
         if (tip.isHandover && header.round > tip.round) revert TermEnded(tip.round);
         header.verifyFinal(certificate, NETWORK_ID, table);
         if (header.incarnation != tip.incarnation) revert WrongIncarnation(header.incarnation, tip.incarnation);
@@ -260,11 +300,19 @@ abstract contract LightClient {
             setTip(header, time, header.isHandover);
         } else if (!isSameHeader(tip, header)) {
             checkFollowsCheckpoint(header);
-            if (header.round < tip.round && !header.isHandover) return true;
-            stop(Status.Forked);
-            return false;
+            if (header.round == tip.round || header.isHandover) {
+                if (tip.isHandover) checkNotDropped(header);
+                stop();
+                return false;
+            }
         }
+        emitHeader(encodedHeader, certificate);
         return true;
+    }
+
+    /// @notice Returns the time up to which stored results are void. It changes only between transactions, as the prices do.
+    function getDroppedTime() internal view returns (uint256) {
+        return replacedDroppedTime == 0 ? droppedTime : ~replacedDroppedTime;
     }
 
     /// @notice Returns the time from which the age of a header counts, in Unix seconds. Reverts for a round of the future.
@@ -301,29 +349,48 @@ abstract contract LightClient {
         return table;
     }
 
-    /// @notice Verifies a header of the active committee, and returns Active if `accepted` is in its history, or else the cause.
-    /// @dev The arguments are those of submitHistory.
+    /// @notice Returns Active if `accepted` is in the history of the verified `header`, Truncated if a restart may have dropped it,
+    /// and else Forked.
+    /// @dev `restart` is the result of verifyLink. The other arguments are those of submitHistory.
     function compareHistory(
         Tip storage accepted,
         Header memory header,
-        bytes calldata certificate,
+        uint256 restart,
         bytes calldata encodedAncestor,
         bytes calldata proof
     ) private view returns (Status) {
-        header.verifyLink(certificate, NETWORK_ID, table);
         if (header.incarnation < accepted.incarnation) {
             // An incarnation certifies no round from the next restart on.
             if (header.round < accepted.incarnation) revert WrongIncarnation(header.incarnation, accepted.incarnation);
             checkFollowsCheckpoint(header);
             return Status.Forked;
         }
+        if (encodedAncestor.length + proof.length == 0 && header.incarnation > accepted.round) return Status.Truncated;
         Header memory ancestor = Headers.decodeWithBody(encodedAncestor);
-        if (
-            ancestor.previousRound >= accepted.round || ancestor.round < accepted.round
-                || ancestor.hash != header.hash && !ancestor.hasLeaf(header.verifyHistoryLeaf(ancestor, proof))
-        ) revert WrongAncestor(accepted.round);
+        if (ancestor.previousRound >= accepted.round || ancestor.round < accepted.round) revert WrongAncestor(accepted.round);
+        if (ancestor.hash != header.hash) {
+            bytes32 leaf = header.verifyHistoryLeaf(ancestor, proof);
+            if (!ancestor.hasLeaf(leaf)) revert WrongAncestor(accepted.round);
+            restart = leaf == ancestor.hashOrdinaryLeaf() ? 0 : header.incarnation;
+        }
         if (isSameHeader(accepted, ancestor)) return Status.Active;
-        return ancestor.incarnation > accepted.round ? Status.Truncated : Status.Forked;
+        // The ancestor follows a restart, or is the base of one, which needs no certificate.
+        return ancestor.incarnation > accepted.round || restart > accepted.round ? Status.Truncated : Status.Forked;
+    }
+
+    function dropRounds() private {
+        if (replacedDroppedTime == 0) replacedDroppedTime = ~uint256(droppedTime);
+        if (tip.time > droppedTime) droppedTime = tip.time;
+        emit RoundsDropped(tip.round);
+    }
+
+    /// @dev The tip is a handover. If a restart has proven it, an orphan of that restart contradicts it without a fork.
+    function checkNotDropped(Header memory header) private view {
+        if (!header.isHandover && header.round < baseRestart) revert NotFork();
+    }
+
+    function emitHeader(bytes calldata encodedHeader, bytes calldata certificate) private {
+        emit HeaderAccepted(bytes.concat(encodedHeader[:Headers.SUMMARY_SIZE], Headers.removeKeys(certificate, table)));
     }
 
     function activateCommittee(bytes32 committeeHash, bytes memory committee) private {
@@ -337,9 +404,9 @@ abstract contract LightClient {
         tip = Tip(uint40(header.round), uint40(header.incarnation), uint40(time), Status.Active, isHandover, bytes15(header.hash));
     }
 
-    function stop(Status status) private {
-        tip.status = status;
-        emit VerifierStopped(status);
+    function stop() private {
+        tip.status = Status.Forked;
+        emit VerifierStopped(Status.Forked);
     }
 
     function getStatus() private view returns (Status) {

@@ -50,8 +50,8 @@ contract PriceVerifier is IPriceVerifier, LightClient {
         Results.verifyEntries(entries, proof, header.resultsRoot);
         uint256 time = computeTime(header);
         if (!isAncestor[header.hash]) {
-            if (tip.incarnation != 0 && timeMs <= computeSampleTimeMs(tip.incarnation) + MAX_CLOCK_SKEW_MS) revert UnknownRound();
-            if (!acceptHeader(header, time, certificate)) checkActive();
+            if (tip.incarnation != 0 && timeMs <= computeSampleTimeMs(tip.incarnation)) revert UnknownRound();
+            if (!acceptHeader(header, time, update, certificate)) checkActive();
         }
 
         (Price memory price, uint256 distanceBps) = Results.decodePrice(word, pairId, time);
@@ -66,13 +66,13 @@ contract PriceVerifier is IPriceVerifier, LightClient {
     }
 
     /// @notice Returns stored results, whatever their age and bounds, for monitoring. Use getPrice to value anything.
-    /// @return prices A missing estimate or bound is 0. The time is 0 if the pair was never submitted.
+    /// @return prices A missing estimate or bound is 0. The time is 0 if the pair was never submitted, or its result is void.
     /// @return distancesBps The greater distance of a bound from the estimate. A missing one, like an unknown age, is 2^256 - 1.
     function getUncheckedPrices(uint16[] calldata pairIds) external view returns (Price[] memory prices, uint256[] memory distancesBps) {
         checkActive();
         (prices, distancesBps) = (new Price[](pairIds.length), new uint256[](pairIds.length));
         for (uint256 index = 0; index < pairIds.length; ++index) {
-            uint256 stored = loadGroup(pairIds[index] / Results.GROUP_SIZE);
+            uint256 stored = clearIfVoid(loadGroup(pairIds[index] / Results.GROUP_SIZE));
             (prices[index], distancesBps[index]) = Results.decodePrice(stored, pairIds[index], stored & TIME_MASK);
         }
     }
@@ -84,11 +84,13 @@ contract PriceVerifier is IPriceVerifier, LightClient {
         Header memory header = Headers.decode(update[:Headers.SUMMARY_SIZE]);
         uint256 time = computeTime(header);
         bytes calldata entries = Results.getEntries(proof);
-        if (!hasOlderGroup(entries, time)) return;
+        // No stored result is newer than the tip, which therefore also replaces those of its own second.
+        uint256 endTime = header.round < tip.round ? time : time + 1;
+        if (header.round <= tip.round && !hasOlderGroup(entries, time, endTime)) return;
         checkFresh(time);
         Results.verifyEntries(entries, proof, header.resultsRoot);
-        if (!acceptHeader(header, time, certificate)) return;
-        storeGroups(entries, time);
+        if (!acceptHeader(header, time, update, certificate)) return;
+        storeGroups(entries, time, endTime);
         emit PricesUpdated(header.round);
     }
 
@@ -110,8 +112,8 @@ contract PriceVerifier is IPriceVerifier, LightClient {
         revertUnlessEmpty(violation);
     }
 
-    /// @notice Stores each entry whose group has an older time, unless this transaction has already replaced that group.
-    function storeGroups(bytes calldata entries, uint256 time) private {
+    /// @notice Stores each entry whose group has a time below `endTime`, unless this transaction has already replaced that group.
+    function storeGroups(bytes calldata entries, uint256 time, uint256 endTime) private {
         // solhint-disable-next-line avoid-tx-origin
         if (msg.sender == tx.origin && msg.sender.code.length == 0) {
             // This call is the whole transaction, so no consumer reads before or after it. That saves 220 gas per group.
@@ -119,7 +121,7 @@ contract PriceVerifier is IPriceVerifier, LightClient {
                 let end := add(entries.offset, entries.length)
                 for { let entry := entries.offset } lt(entry, end) { entry := add(entry, ENTRY_SIZE) } {
                     let slot := add(FIRST_GROUP_SLOT, shr(240, calldataload(entry)))
-                    if lt(and(sload(slot), TIME_MASK), time) { sstore(slot, or(shl(32, shr(32, calldataload(add(entry, 2)))), time)) }
+                    if lt(and(sload(slot), TIME_MASK), endTime) { sstore(slot, or(shl(32, shr(32, calldataload(add(entry, 2)))), time)) }
                 }
             }
             return;
@@ -129,7 +131,7 @@ contract PriceVerifier is IPriceVerifier, LightClient {
             for { let entry := entries.offset } lt(entry, end) { entry := add(entry, ENTRY_SIZE) } {
                 let slot := add(FIRST_GROUP_SLOT, shr(240, calldataload(entry)))
                 let stored := sload(slot)
-                if and(lt(and(stored, TIME_MASK), time), iszero(tload(slot))) {
+                if and(lt(and(stored, TIME_MASK), endTime), iszero(tload(slot))) {
                     tstore(slot, not(stored))
                     sstore(slot, or(shl(32, shr(32, calldataload(add(entry, 2)))), time))
                 }
@@ -137,11 +139,17 @@ contract PriceVerifier is IPriceVerifier, LightClient {
         }
     }
 
-    function hasOlderGroup(bytes calldata entries, uint256 time) private view returns (bool) {
+    /// @notice Reports whether storeGroups would change a group.
+    function hasOlderGroup(bytes calldata entries, uint256 time, uint256 endTime) private view returns (bool) {
         for (uint256 offset = 0; offset < entries.length; offset += ENTRY_SIZE) {
-            if (loadGroup(entries.readUint(offset, 2)) & TIME_MASK < time) return true;
+            uint256 stored = loadGroup(entries.readUint(offset, 2));
+            if (stored & TIME_MASK < endTime && stored != entries.readUint(offset + 2, 32) & ~TIME_MASK | time) return true;
         }
         return false;
+    }
+
+    function clearIfVoid(uint256 stored) private view returns (uint256) {
+        return stored & TIME_MASK > getDroppedTime() ? stored : 0;
     }
 
     function checkGroup(uint256 stored, uint256 pairId, Limits calldata limits)
@@ -149,6 +157,7 @@ contract PriceVerifier is IPriceVerifier, LightClient {
         view
         returns (Price memory price, bytes memory violation)
     {
+        stored = clearIfVoid(stored);
         uint256 distanceBps;
         (price, distanceBps) = Results.decodePrice(stored, pairId, stored & TIME_MASK);
         violation = Results.findViolation(price, distanceBps, block.timestamp > price.time ? block.timestamp - price.time : 0, limits);

@@ -112,13 +112,16 @@ func startNetwork(t *testing.T, port int) *network {
 	n := &network{t: t, directory: t.TempDir(), rpcURL: fmt.Sprint("http://127.0.0.1:", port), supervisor: evmtest.NewSupervisor(t)}
 	n.setVariable("PATH", evmtest.GetRepositoryPath("bin")+":"+os.Getenv("PATH"))
 	n.setVariable("XDG_STATE_HOME", n.directory)
-	n.runScript("make relay; go build -o bin/ ./cmd/oracle")
+	// These are the prerequisites of `make devnet-evm`, so that no installation or cold build counts toward a timeout.
+	n.runScript("make contract-tools relay; go build -o bin/ ./cmd/oracle")
 	marketFile := filepath.Join(n.directory, "falling.toml")
 	require.NoError(t, os.WriteFile(marketFile, fmt.Appendf(nil, marketTemplate, time.Now().UTC().Format(time.RFC3339)), 0o600))
 	n.startScript("devnet.log", fmt.Sprintf("%s DEVNET_FLAGS='--rpc-port %d --dir %s -- --market %s %s'", getBlock(t, "Try it", 0),
 		port, n.directory, marketFile, "--validators 4 --standbys 1 --period 1s --epoch-rounds 5"))
 	n.waitUntil("the devnet is ready", func(t *assert.CollectT) {
-		assert.Contains(t, string(must(os.ReadFile(filepath.Join(n.directory, "devnet.log")))), "Ready: ")
+		log, err := os.ReadFile(filepath.Join(n.directory, "devnet.log"))
+		require.NoError(t, err)
+		assert.Contains(t, string(log), "Ready: ")
 	})
 
 	n.node, n.manifest = must(ethnode.New(n.rpcURL, time.Minute)), must(devnet.ReadManifest(n.directory))
@@ -205,8 +208,11 @@ func TestManualAndALiquidationInAaveAcrossAHandover(t *testing.T) {
 	n.replaceMember()
 	n.waitUntil("the devnet's own relayer has followed the handover", func(collect *assert.CollectT) {
 		reader := n.node.NewReader(nil)
-		devnetVerifier := must(reader.ReadAdapterSettings(t.Context(), devnetAdapter)).Verifier
-		assert.NotEqual(collect, oldCommittee, must(reader.ReadState(t.Context(), devnetVerifier)).CommitteeHash)
+		settings, err := reader.ReadAdapterSettings(t.Context(), devnetAdapter)
+		require.NoError(collect, err)
+		state, err := reader.ReadState(t.Context(), settings.Verifier)
+		require.NoError(collect, err)
+		assert.NotEqual(collect, oldCommittee, state.CommitteeHash)
 	})
 	require.ErrorContains(t, market.simulateLiquidation(borrower), `"45"`)
 	n.startScript("relayer.log", relayerCommand)

@@ -20,6 +20,8 @@ const (
 	// inclusionTime is how long an update may wait for a block, beyond the age at which a client takes a round as stale.
 	inclusionTime      = 30 * time.Second
 	transactionTimeout = 10 * time.Minute
+	// minAnswerDigits keep the rounding of an adapter's answer within one basis point.
+	minAnswerDigits = 5
 )
 
 // adapterFlags are what the deployer of an adapter chooses.
@@ -31,7 +33,7 @@ type adapterFlags struct {
 }
 
 func newDefaultAdapterFlags() adapterFlags {
-	return adapterFlags{decimals: 18, toleranceBps: chain.DefaultToleranceBps, maxAge: 15 * time.Minute,
+	return adapterFlags{decimals: 18, toleranceBps: defaultToleranceBps, maxAge: 15 * time.Minute,
 		maxEvidenceAge: chain.MaxFirmEvidenceAge, gracePeriod: time.Hour}
 }
 
@@ -107,8 +109,9 @@ func deployVerifier(ctx context.Context, c connections, maxUpdateAge time.Durati
 }
 
 func (f *adapterFlags) deployAdapter(ctx context.Context, c connections, pair string) (common.Address, error) {
-	if err := errors.Join(checkDuration("--max-age", f.maxAge, time.Second), checkDuration("--max-evidence-age", f.maxEvidenceAge, 0),
-		checkDuration("--grace-period", f.gracePeriod, 0)); err != nil {
+	if err := errors.Join(checkDuration("--max-age", f.maxAge, max(time.Second, c.oracle.Genesis.Period())),
+		checkDuration("--max-evidence-age", f.maxEvidenceAge, time.Second), checkDuration("--grace-period", f.gracePeriod, 0),
+		f.checkUptimeFeed(ctx, c.nodes[0].NewReader(nil))); err != nil {
 		return common.Address{}, err
 	}
 	return c.deploy(ctx, func(ctx context.Context, oracle *client.Client) ([]byte, error) {
@@ -121,11 +124,64 @@ func (f *adapterFlags) deployAdapter(ctx context.Context, c connections, pair st
 			return nil, fmt.Errorf("the verifier's committee: %w", err)
 		}
 		proof, err := evm.NewPairProof(committee, pair)
+		if err != nil {
+			return nil, err
+		}
+		if err := f.checkReadable(ctx, oracle, proof.Pair); err != nil {
+			return nil, err
+		}
 		limits := contract.Limits{ToleranceBps: f.toleranceBps, MaxAge: uint32(f.maxAge / time.Second),
 			MaxEvidenceAge: uint32(f.maxEvidenceAge / time.Second)}
 		sequencer := contract.Sequencer{UptimeFeed: f.uptimeFeed, GracePeriod: uint32(f.gracePeriod / time.Second)}
-		return contract.EncodeAdapterDeployment(f.verifier, proof, f.decimals, limits, sequencer), err
+		return contract.EncodeAdapterDeployment(f.verifier, proof, f.decimals, limits, sequencer), nil
 	})
+}
+
+// checkUptimeFeed returns an error unless the feed is unset, or answers as an uptime feed does.
+func (f *adapterFlags) checkUptimeFeed(ctx context.Context, reader contract.Reader) error {
+	if f.uptimeFeed == (common.Address{}) {
+		return nil
+	}
+	data, err := reader.ReadRoundData(ctx, f.uptimeFeed)
+	if err != nil {
+		return fmt.Errorf("--sequencer-feed: %w", err)
+	}
+	if !data.Answer.IsUint64() || data.Answer.Uint64() > 1 {
+		return fmt.Errorf("--sequencer-feed %s answers %s, expected the 0 or 1 of an uptime feed", f.uptimeFeed, data.Answer)
+	}
+	return nil
+}
+
+// checkReadable returns an error if an adapter, which is immutable, would revert for every result like the latest one of pair.
+func (f *adapterFlags) checkReadable(ctx context.Context, oracle *client.Client, pair string) error {
+	if f.toleranceBps == 0 {
+		return errors.New("--tolerance-bps is 0, expected at least 1")
+	}
+	latest, err := oracle.GetLatestRound(ctx)
+	if err != nil {
+		return err
+	}
+	index := latest.Committee.FindPair(pair)
+	if index < 0 {
+		return fmt.Errorf("%s is not listed in round %d, so an adapter would have no price", pair, latest.Header.Round)
+	}
+	estimate := latest.WireRound().Results[index].Estimate
+	if estimate == chain.NoPrice {
+		// A market can be closed at the deployment, and a pair that never had a price has none to check.
+		last, _ := oracle.GetLastPrice(ctx, pair)
+		if last == nil {
+			return nil
+		}
+		if estimate, err = chain.ParsePrice(last.Value.String()); err != nil {
+			return err
+		}
+	}
+	minDecimals := contract.PriceDecimals + minAnswerDigits - len(contract.ScalePrice(estimate).String())
+	if int(f.decimals) < minDecimals {
+		return fmt.Errorf("--decimals is %d, expected at least %d: at %s's price of %s, reads would revert with PrecisionLoss", f.decimals,
+			minDecimals, pair, estimate)
+	}
+	return nil
 }
 
 // deploy creates the contract whose code encode returns, and waits for its block.

@@ -4,6 +4,7 @@ package cli
 import (
 	"fmt"
 	"math/big"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,7 +16,11 @@ import (
 	"github.com/pico-markets/oracle/relay/internal/ethnode"
 )
 
-const rpcTimeout = 10 * time.Second
+const (
+	rpcTimeout = 10 * time.Second
+	// defaultToleranceBps is near a liquidation bonus. Bounds widen in a crash, when an adapter's revert would block liquidations.
+	defaultToleranceBps = 1000
+)
 
 // NewRootCommand returns the oracle-relay command with all its subcommands.
 func NewRootCommand() *cobra.Command {
@@ -97,7 +102,11 @@ func (f *addressFlag) Set(text string) error {
 	if !common.IsHexAddress(text) {
 		return fmt.Errorf("%.50q is not an address of 40 hex digits", text)
 	}
-	*f = addressFlag(common.HexToAddress(text))
+	address, digits := common.HexToAddress(text), text[len(text)-2*common.AddressLength:]
+	if digits != strings.ToLower(digits) && digits != strings.ToUpper(digits) && digits != address.Hex()[2:] {
+		return fmt.Errorf("%s has a wrong EIP-55 checksum, so it is probably mistyped", text)
+	}
+	*f = addressFlag(address)
 	return nil
 }
 

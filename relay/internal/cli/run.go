@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,11 +19,16 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/telemetry"
+	"github.com/pico-markets/oracle/internal/support/logqueue"
 	"github.com/pico-markets/oracle/relay/internal/relayer"
 )
 
-// maxHeartbeat leaves a relayer a week to renew a verifier before that expires.
-const maxHeartbeat = chain.MaxRetirementAge / 2
+const (
+	// maxHeartbeat leaves a relayer a week to renew a verifier before that expires.
+	maxHeartbeat    = chain.MaxRetirementAge / 2
+	auditWait       = time.Second
+	logFlushTimeout = time.Second
+)
 
 // runFlags are the settings of a relayer, beside its connections.
 type runFlags struct {
@@ -34,7 +41,7 @@ type runFlags struct {
 
 func newDefaultRunFlags() runFlags {
 	return runFlags{
-		policy: relayer.Policy{DeviationBps: 50, Heartbeat: 10 * time.Minute, ToleranceBps: chain.DefaultToleranceBps,
+		policy: relayer.Policy{DeviationBps: 50, Heartbeat: 10 * time.Minute, ToleranceBps: defaultToleranceBps,
 			MaxEvidenceAge: chain.MaxFirmEvidenceAge, StoresKeys: true},
 		pollInterval: time.Second, replaceAfter: 20 * time.Second, maxFeeGwei: "200", minBalanceEther: "0.5",
 	}
@@ -54,7 +61,11 @@ func newRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return f.runRelayer(command.Context(), loaded, command.ErrOrStderr())
+			// Neither a closed terminal nor a blocked or closed standard error may stop the prices.
+			signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
+			queue := logqueue.NewWriter(command.ErrOrStderr())
+			defer queue.Flush(logFlushTimeout)
+			return f.runRelayer(command.Context(), loaded, queue)
 		},
 	}
 	connection.register(command)
@@ -80,7 +91,7 @@ func newRunCommand() *cobra.Command {
 
 func (f *runFlags) buildOptions(c connections) (options relayer.Options, err error) {
 	options = relayer.Options{Oracle: c.oracle, Nodes: c.nodes, Account: c.account, Verifier: f.verifier, Policy: f.policy,
-		StandbyDelay: f.standbyDelay, ReplaceAfter: f.replaceAfter}
+		StandbyDelay: f.standbyDelay, ReplaceAfter: f.replaceAfter, AuditWait: auditWait}
 	options.Policy.Pairs = nil
 	for _, spelling := range f.policy.Pairs {
 		pair, err := chain.NormalizePair(spelling)

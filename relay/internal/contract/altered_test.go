@@ -38,22 +38,24 @@ func newValidCalls(t *testing.T) (calls []validCall) {
 	addCall(f, "update with keys", update.Calldata, donor)
 	addCall(f, "provePriceAfter", encodeProvePriceAfter(update, update.TimestampMs, noLimits), donor)
 	addCall(f, "storeKeys", must(contract.EncodeStoreKeys(committee, len(committee.Members))), donor)
-	f.storeKeys()
-	addCall(f, "update of most groups", must(evm.NewUpdate(round, committee, pairs, evm.Options{})).Calldata, donor)
+	// With stored keys, a certificate is valid both with and without keys. So a verifier has them only if the call lacks them.
+	keyed := f.clone(t)
+	keyed.storeKeys()
+	addCall(keyed, "update of most groups", must(evm.NewUpdate(round, committee, pairs, evm.Options{})).Calldata, donor)
 
-	addCall(f, "update of two groups", must(evm.NewUpdate(round, committee, pairs[2:], evm.Options{})).Calldata, donor)
+	addCall(keyed, "update of two groups", must(evm.NewUpdate(round, committee, pairs[2:], evm.Options{})).Calldata, donor)
 
 	restarted := f.clone(t)
 	latest := restarted.addRestart(9)
 	addCall(restarted, "submitHistory", restarted.encodeHistory(latest, f.rounds[0]), restarted.encodeHistory(latest, round))
 	addCall(f, "submitAncestor", f.encodeAncestry(contract.SubmitAncestor, round, f.rounds[1]), donor)
 	handover := f.addHandover(f.newSuccessor(20))
-	addCall(f, "submitHandover", f.encodeHandover(handover, evm.Options{}), must(evm.EncodeCommittee(committee)))
+	keyed.Time = f.Time
+	addCall(keyed, "submitHandover", f.encodeHandover(handover, evm.Options{}), must(evm.EncodeCommittee(committee)))
 	require.NoError(t, f.submitHandover(handover))
 	addCall(f, "challengeHandover", must(contract.EncodeChallenge(f.getSignedHeader(latest))), donor)
 	handover.Certificate = f.builder.Restart(30)
-	restarted.Time = f.Time
-	addCall(restarted, "submitHandover by a restart", f.encodeHandover(handover, evm.Options{}), donor)
+	addCall(keyed, "submitHandover by a restart", f.encodeHandover(handover, evm.Options{}), donor)
 	return calls
 }
 

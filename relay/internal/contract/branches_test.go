@@ -46,7 +46,7 @@ func TestRestartIsFollowed(t *testing.T) {
 	}
 }
 
-func TestTruncationStopsTheVerifier(t *testing.T) {
+func TestTruncationVoidsTheStoredResultsAndTheVerifierContinues(t *testing.T) {
 	for name, submit := range map[string]func(*fixture, *chain.Round) error{
 		"stored round": func(f *fixture, round *chain.Round) error { return f.submitUpdate(round) },
 		"round that a consumer has proven": func(f *fixture, round *chain.Round) error {
@@ -57,24 +57,105 @@ func TestTruncationStopsTheVerifier(t *testing.T) {
 			f := newFixture(t, 4, 1)
 			orphan := f.clone(t).addPricedRound("100")
 			require.NoError(t, submit(f, orphan))
+			require.NoError(t, f.send(contract.Verifier.EncodeCall("pinTip")))
 			first := f.addRestart(10)
 			single := f.clone(t)
 			require.NoError(t, single.send(f.encodeHistory(first, first)))
-			single.requireStopped(contract.Truncated)
+			single.requireVoid()
 
 			// A second restart, whose base is above the lost round, must not hide the first.
 			latest := f.addRestart(20)
 			requireRevert(t, "WrongAncestor", f.send(f.encodeHistory(latest, latest)))
 			requireRevert(t, "WrongAncestor", f.send(f.encodeHistory(latest, orphan)))
 			require.NoError(t, f.send(f.encodeHistory(latest, first)))
-			f.requireStopped(contract.Truncated)
+			f.requireVoid()
 
-			f.deployVerifier(latest)
-			requireRevert(t, "WrongIncarnation", f.submitUpdate(orphan))
+			requireRevert(t, "NotFork", f.send(f.encodeAncestry(contract.ChallengeTip, latest, first)))
+			_ = f.submitUpdate(orphan) // It reverts unless it would change nothing.
+			f.requireVoid()
 			require.NoError(t, f.submitUpdate(f.addPricedRound("101")))
 			f.requirePrice("101")
 		})
 	}
+}
+
+// requireVoid checks that the verifier is active, and serves no result of BTC-USD.
+func (f *fixture) requireVoid() {
+	require.Equal(f.t, contract.Active, f.readState().Status)
+	requireRevert(f.t, "NoPrice", f.send(encodeGetPrice(0, noLimits)))
+	require.Zero(f.t, f.readStoredPrice(0).Time.Sign())
+}
+
+func TestOrphanThatAnUncertifiedBaseReplacesDoesNotStopTheVerifier(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	require.NoError(t, f.submitUpdate(f.clone(t).addPricedRound("100")))
+	base := f.addPricedRound("200")
+	require.NoError(t, f.send(f.encodeHistory(f.addRestart(10), base)))
+	f.requireVoid()
+}
+
+func TestOrphansOfAHandoverBaseStopTheVerifierInNoOrder(t *testing.T) {
+	base := newFixture(t, 4, 1)
+	next := base.newSuccessor(10)
+	for tip := &base.builder.Tip; tip.PendingCommitteeHash().IsZero() || tip.MinRound()+1 < tip.Header.ActivationRound; {
+		base.addRound(chaintest.Options{Approve: next})
+	}
+	lost := base.clone(t)
+	orphan := lost.addRound(chaintest.Options{IsHandoverRefused: true})
+	laterOrphan := lost.addRound(chaintest.Options{IsHandoverRefused: true})
+	handover, tip := base.addHandover(next), base.builder.Tip
+	handover.Certificate, base.builder.Tip = base.builder.Restart(20), tip
+	first := base.addPricedRound("101")
+
+	for _, accepted := range []*chain.Round{orphan, laterOrphan} {
+		f := base.clone(t)
+		require.NoError(t, f.submitUpdate(accepted))
+		require.NoError(t, f.send(contract.Verifier.EncodeCall("pinTip")))
+		require.NoError(t, f.submitHandover(handover))
+		f.requireVoid()
+		requireRevert(t, "NotFork", f.send(f.encodeAncestry(contract.ChallengeTip, first, first)))
+		requireRevert(t, "NotFork", f.send(f.encodeAncestry(contract.ChallengeTip, first, handover)))
+		_ = f.send(encodeUncheckedUpdate(t, handover, f.getCommittee(handover)))
+		f.requireVoid()
+	}
+
+	f := base.clone(t)
+	require.NoError(t, f.send(f.encodeHistory(handover, f.rounds[0])))
+	requireRevert(t, "NotFinal", f.send(encodeUncheckedUpdate(t, handover, f.getCommittee(handover))))
+	requireRevert(t, "NotFork", f.submitUpdate(orphan))
+	requireRevert(t, "NotFork", f.send(lost.encodeHistory(laterOrphan, orphan)))
+	require.NoError(t, f.submitHandover(handover))
+	requireRevert(t, "NotFinal", f.send(encodeUncheckedUpdate(t, handover, f.getCommittee(handover))))
+	require.NoError(t, f.submitUpdate(first))
+	f.requirePrice("101")
+}
+
+func TestDroppedHandoverIsAFork(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	require.NoError(t, f.submitUpdate(f.clone(t).addHandover(f.newSuccessor(10))))
+	first := f.addRestart(20)
+	require.NoError(t, f.send(f.encodeHistory(first, first)))
+	f.requireStopped(contract.Forked)
+}
+
+func TestRestartWithoutTheAncestorVoidsTheResultsAfterItsTransaction(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	require.NoError(t, f.submitUpdate(f.addPricedRound("100")))
+	encodeRestart := func(round *chain.Round) []byte {
+		return must(contract.SubmitHistory.Encode(f.getSignedHeader(round), nil, nil))
+	}
+	requireRevert(t, "InvalidHeader", f.send(encodeRestart(f.addRound(chaintest.Options{}))))
+	f.addRestart(10)
+	latest := f.addPricedRound("101")
+	single := f.clone(t)
+	require.NoError(t, single.send(encodeRestart(latest)))
+	single.requireVoid()
+
+	read := batchCall{f.verifier, encodeGetPrice(0, defaultLimits)}
+	outcomes := f.runBatch(t, read, batchCall{f.verifier, encodeRestart(latest)},
+		batchCall{f.verifier, f.encodeUpdate(latest).Calldata}, read)
+	require.Equal(t, outcomes[0], outcomes[3], "one transaction sees one price")
+	f.requirePrice("101")
 }
 
 func TestRestartProvesAHandoverButNoPrice(t *testing.T) {
@@ -99,9 +180,11 @@ func TestRestartProvesAHandoverButNoPrice(t *testing.T) {
 func TestProvePriceAfterRefusesTimesThatARestartMayHaveDropped(t *testing.T) {
 	f := newFixture(t, 4, 1)
 	first := f.addRestart(10)
-	later := f.addRound(chaintest.Options{Round: 30})
+	second, later := f.addRound(chaintest.Options{}), f.addRound(chaintest.Options{Round: 30})
 	require.NoError(t, f.send(f.encodeHistory(first, f.rounds[0])))
 	requireRevert(t, "UnknownRound", f.send(encodeProvePriceAfter(f.encodeUpdate(first), genesisTimeMs+1500, noLimits)))
+	requireRevert(t, "UnknownRound", f.send(encodeProvePriceAfter(f.encodeUpdate(first), genesisTimeMs+10_000, noLimits)))
+	require.NoError(t, f.send(encodeProvePriceAfter(f.encodeUpdate(second), genesisTimeMs+10_001, noLimits)))
 	require.NoError(t, f.send(encodeProvePriceAfter(f.encodeUpdate(later), genesisTimeMs+25_001, noLimits)))
 }
 
@@ -158,6 +241,14 @@ func TestForkEvidenceStopsTheVerifier(t *testing.T) {
 		"a handover below the tip": func(a, b *fixture) error {
 			require.NoError(a.t, a.submitUpdate(addRounds(a, 20)))
 			return a.submitHandover(b.addHandover(b.newSuccessor(10)))
+		},
+		"a handover that skips the tip": func(a, b *fixture) error {
+			next := b.newSuccessor(10)
+			for b.builder.Tip.PendingCommitteeHash().IsZero() {
+				b.addRound(chaintest.Options{Approve: next})
+			}
+			require.NoError(a.t, a.submitUpdate(addRounds(a, 20)))
+			return a.submitHandover(b.addRound(chaintest.Options{Round: 21, Approve: next}))
 		},
 		"a handover of an earlier incarnation": func(a, b *fixture) error {
 			require.NoError(a.t, a.send(a.encodeHistory(a.addRestart(3), a.rounds[0])))
@@ -319,6 +410,7 @@ func TestRoundsBeforeTheCheckpointAreRefused(t *testing.T) {
 	requireRevert(t, "OutdatedHeader", f.send(encodeProvePriceAfter(f.encodeUpdate(round), round.Header.TimestampMs, noLimits)))
 	requireRevert(t, "OutdatedHeader", f.submitUpdate(round))
 	require.NoError(t, f.submitUpdate(checkpoint))
+	requireRevert(t, "OutdatedHeader", f.send(f.encodeAncestry(contract.SubmitAncestor, f.addRound(chaintest.Options{}), f.rounds[1])))
 }
 
 func TestPinnedTipIsChallengedAfterTheTipHasMoved(t *testing.T) {

@@ -31,7 +31,7 @@ func TestHandoverRetiresTheCommittee(t *testing.T) {
 	require.Equal(t, handover.Header.NextCommitteeHash, f.readState().CommitteeHash)
 	require.Error(t, f.submitHandover(handover))
 	require.Error(t, f.submitUpdate(retired.addRound(chaintest.Options{Round: first.Header.Round})))
-	require.Error(t, f.submitUpdate(handover))
+	require.Error(t, f.submitUpdate(f.rounds[2]))
 
 	require.NoError(t, f.submitUpdate(first, "NEW-USD", "T1-USD"))
 	for _, pair := range f.builder.Tip.Committee.Pairs {
@@ -58,6 +58,23 @@ func TestUpdateWithTheLastRoundEndsTheTerm(t *testing.T) {
 	require.NoError(t, f.submitHandover(handover))
 	require.NoError(t, f.submitUpdate(f.addPricedRound("5")))
 	f.requirePrice("5")
+}
+
+func TestLastRoundOfATermIsStoredAfterItsHandover(t *testing.T) {
+	f := newFixture(t, 4, 8)
+	rival := f.clone(t).addHandover(f.newSuccessor(20))
+	handover := f.addHandover(f.newSuccessor(10))
+	require.NoError(t, f.submitHandover(handover))
+	require.Error(t, f.submitUpdate(rival))
+	require.NoError(t, f.send(encodeProvePriceAfter(f.encodeUpdate(handover), handover.Header.TimestampMs, noLimits)))
+	require.NoError(t, f.submitUpdate(handover))
+	f.requireStored(handover, "BTC-USD")
+
+	f.deployVerifier(handover)
+	require.NoError(t, f.submitUpdate(handover))
+	f.requireStored(handover, "BTC-USD")
+	f.Time += 61
+	requireRevert(t, "StaleUpdate", f.submitUpdate(handover, "T4-USD"))
 }
 
 func TestKeySumWithTheOtherSignIsRefused(t *testing.T) {

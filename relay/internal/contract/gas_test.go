@@ -99,8 +99,8 @@ func measureGas(t *testing.T, rules evmtest.Rules, signerCount int) (rows []gasR
 	update := must(evm.NewUpdate(round, committee, committee.Pairs[:1], evm.Options{}))
 	rows = []gasRow{
 		{"1 pair", 180_000, measureUpdates(f, 1, evm.Options{})},
-		{"10 pairs", 240_000, measureUpdates(f, 10, evm.Options{})},
-		{"100 pairs", 590_000, measureUpdates(f, 100, evm.Options{})},
+		{"10 pairs", 244_000, measureUpdates(f, 10, evm.Options{})},
+		{"100 pairs", 594_000, measureUpdates(f, 100, evm.Options{})},
 		{"400 pairs", 0, measureUpdates(f, gasPairCount, evm.Options{})},
 		{"1 pair, for the first time", 0, measureUpdates(empty, 1, evm.Options{})},
 		{"1 pair, without stored keys", 0, measureUpdates(withoutKeys, 1, withKeys)},

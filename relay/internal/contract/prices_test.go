@@ -80,6 +80,21 @@ func TestStoredRoundsOnlyIncrease(t *testing.T) {
 	require.Equal(t, newer.Header.Round, f.readState().Round)
 }
 
+func TestNewerRoundOfTheSameSecondIsStored(t *testing.T) {
+	builder := chaintest.NewBuilder(4, 8, genesisTimeMs)
+	builder.Tip.Genesis.PeriodMs = 500
+	builder.Tip = builder.Tip.Genesis.Tip()
+	f := newFixtureWithRules(t, builder, evmtest.Osaka)
+	older, newer := f.addPricedRound("100"), f.addPricedRound("101")
+	require.Equal(t, older.Header.TimestampMs/1000, newer.Header.TimestampMs/1000)
+	require.NoError(t, f.submitUpdate(older, "BTC-USD", "T4-USD"))
+	for _, pair := range []string{"BTC-USD", "T4-USD"} {
+		require.NoError(t, f.submitUpdate(newer, pair))
+		require.NoError(t, f.submitUpdate(older, pair))
+		f.requireStored(newer, pair)
+	}
+}
+
 func TestOldAndFutureRoundsAreRefused(t *testing.T) {
 	f := newFixture(t, 4, 1)
 	round := f.addRound(chaintest.Options{Round: 1000})

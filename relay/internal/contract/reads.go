@@ -3,6 +3,7 @@ package contract
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"time"
@@ -15,10 +16,13 @@ import (
 // PriceDecimals is the number of decimals of the values of a Price.
 const PriceDecimals = 36
 
+// Version is that of the embedded verifier.
+const Version = 2
+
 // Status says whether a verifier has stopped.
 type Status uint8
 
-// The values of the verifier's enum Status.
+// The values of the verifier's enum Status. Only a verifier of version 1 stops as Truncated.
 const (
 	Active Status = iota
 	Forked
@@ -112,6 +116,32 @@ func (r Reader) Read(ctx context.Context, artifact *Artifact, address common.Add
 	return nil
 }
 
+// Settings are the immutable values of a verifier.
+type Settings struct {
+	NetworkID    chain.Hash
+	Version      int
+	MaxUpdateAge time.Duration
+}
+
+// ReadSettings returns the immutable values of a verifier of any version.
+func (r Reader) ReadSettings(ctx context.Context, verifier common.Address) (*Settings, error) {
+	var networkID [32]byte
+	if err := r.Read(ctx, Verifier, verifier, &networkID, "NETWORK_ID"); err != nil {
+		return nil, err
+	}
+	var maxUpdateAge, version *big.Int
+	if err := r.Read(ctx, Verifier, verifier, &maxUpdateAge, "MAX_UPDATE_AGE"); err != nil {
+		return nil, err
+	}
+	err := r.Read(ctx, Verifier, verifier, &version, "VERSION")
+	if _, isRevert := errors.AsType[*RevertError](err); isRevert {
+		version = common.Big1
+	} else if err != nil {
+		return nil, err
+	}
+	return &Settings{networkID, int(version.Int64()), time.Duration(maxUpdateAge.Int64()) * time.Second}, nil
+}
+
 // ReadState calls getState.
 func (r Reader) ReadState(ctx context.Context, verifier common.Address) (*State, error) {
 	var outputs struct {
@@ -134,22 +164,26 @@ func (r Reader) ReadPinnedTip(ctx context.Context, verifier, account common.Addr
 	return tip.decode(), nil
 }
 
-// ReadChallengeableHandover returns the hash of the header with which the verifier has retired a committee, or zero if it has not,
-// or if that handover is final by now.
-func (r Reader) ReadChallengeableHandover(ctx context.Context, verifier common.Address, committeeHash chain.Hash, now time.Time) (
-	chain.Hash, error,
-) {
+// RetiredTerm is the verifier's struct of that name. HandoverHash is zero if the verifier has not retired the committee.
+type RetiredTerm struct {
+	EndRound         uint64
+	EvidenceDeadline time.Time
+	IsRestartBase    bool
+	HandoverHash     chain.Hash
+}
+
+// ReadRetiredTerm calls retiredTerms.
+func (r Reader) ReadRetiredTerm(ctx context.Context, verifier common.Address, committeeHash chain.Hash) (RetiredTerm, error) {
 	var term struct {
 		Table                      common.Address
 		EndRound, EvidenceDeadline *big.Int
 		IsRestartBase              bool
 		HandoverHash               [32]byte
 	}
-	err := r.Read(ctx, Verifier, verifier, &term, "retiredTerms", committeeHash)
-	if err != nil || term.EvidenceDeadline.Int64() < now.Unix() {
-		return chain.Hash{}, err
+	if err := r.Read(ctx, Verifier, verifier, &term, "retiredTerms", committeeHash); err != nil {
+		return RetiredTerm{}, err
 	}
-	return term.HandoverHash, nil
+	return RetiredTerm{term.EndRound.Uint64(), time.Unix(term.EvidenceDeadline.Int64(), 0), term.IsRestartBase, term.HandoverHash}, nil
 }
 
 // ReadStoredPrices calls getUncheckedPrices.

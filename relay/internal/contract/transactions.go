@@ -77,10 +77,14 @@ const (
 	SubmitAncestor AncestryMethod = "submitAncestor"
 )
 
-// Encode returns the call. proof is nil if ancestor is header.
+// Encode returns the call. proof is nil if ancestor is header. With SubmitHistory, both may be nil after a restart.
 func (m AncestryMethod) Encode(header SignedHeader, ancestor *chain.Header, proof *chain.HistoryProof) ([]byte, error) {
 	certificate, err := header.encodeCertificate()
-	return Verifier.EncodeCall(string(m), evm.EncodeHeader(&header.Header), certificate, evm.EncodeHeader(ancestor),
+	var encodedAncestor []byte
+	if ancestor != nil {
+		encodedAncestor = evm.EncodeHeader(ancestor)
+	}
+	return Verifier.EncodeCall(string(m), evm.EncodeHeader(&header.Header), certificate, encodedAncestor,
 		evm.EncodeHistoryProof(proof)), err
 }
 

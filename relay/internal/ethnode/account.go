@@ -63,10 +63,17 @@ func (n *Node) SuggestFees(ctx context.Context, head *types.Header) (Fees, error
 	return Fees{tip, new(big.Int).Add(tip, new(big.Int).Lsh(head.BaseFee, 1))}, nil
 }
 
-// SignCall simulates a call, or a deployment if address is nil, and returns its signed transaction.
-func (n *Node) SignCall(ctx context.Context, account *Account, nonce uint64, fees Fees, address *common.Address, data []byte) (
-	*types.Transaction, error,
-) {
+// SimulatedCall is a transaction without its nonce and fees.
+type SimulatedCall struct {
+	GasLimit uint64
+	account  *Account
+	chainID  *big.Int
+	address  *common.Address
+	data     []byte
+}
+
+// SimulateCall simulates a call, or a deployment if address is nil.
+func (n *Node) SimulateCall(ctx context.Context, account *Account, address *common.Address, data []byte) (*SimulatedCall, error) {
 	chainID, err := n.ChainID(ctx)
 	if err != nil {
 		return nil, err
@@ -75,11 +82,28 @@ func (n *Node) SignCall(ctx context.Context, account *Account, nonce uint64, fee
 	if err != nil {
 		return nil, err
 	}
-	return types.SignNewTx(account.key, types.LatestSignerForChainID(chainID),
-		&types.DynamicFeeTx{Nonce: nonce, GasTipCap: fees.Tip, GasFeeCap: fees.Cap, Gas: gas, To: address, Data: data})
+	return &SimulatedCall{gas, account, chainID, address, data}, nil
+}
+
+// Sign returns the transaction.
+func (c *SimulatedCall) Sign(nonce uint64, fees Fees) (*types.Transaction, error) {
+	return types.SignNewTx(c.account.key, types.LatestSignerForChainID(c.chainID),
+		&types.DynamicFeeTx{Nonce: nonce, GasTipCap: fees.Tip, GasFeeCap: fees.Cap, Gas: c.GasLimit, To: c.address, Data: c.data})
+}
+
+// SignCall is SimulateCall and Sign.
+func (n *Node) SignCall(ctx context.Context, account *Account, nonce uint64, fees Fees, address *common.Address, data []byte) (
+	*types.Transaction, error,
+) {
+	call, err := n.SimulateCall(ctx, account, address, data)
+	if err != nil {
+		return nil, err
+	}
+	return call.Sign(nonce, fees)
 }
 
 // SendCall sends a call, or a deployment if address is nil, after the account's pending transactions. It never replaces it.
+// After an error, a hash that is not zero belongs to a transaction that the node may have received.
 func (n *Node) SendCall(ctx context.Context, account *Account, address *common.Address, data []byte) (common.Hash, error) {
 	head, err := n.HeaderByNumber(ctx, nil)
 	if err != nil {
@@ -94,7 +118,10 @@ func (n *Node) SendCall(ctx context.Context, account *Account, address *common.A
 	if err != nil {
 		return common.Hash{}, err
 	}
-	return transaction.Hash(), n.SendTransaction(ctx, transaction)
+	if err = n.SendTransaction(ctx, transaction); ClassifyRefusal(err) == AlreadyKnown {
+		err = nil
+	}
+	return transaction.Hash(), err
 }
 
 // WaitForReceipt returns the receipt of a successful transaction. It retries every error until ctx ends.
@@ -115,8 +142,15 @@ func (n *Node) WaitForReceipt(ctx context.Context, hash common.Hash) (*types.Rec
 // Transact is SendCall and WaitForReceipt.
 func (n *Node) Transact(ctx context.Context, account *Account, address *common.Address, data []byte) (*types.Receipt, error) {
 	hash, err := n.SendCall(ctx, account, address, data)
-	if err != nil {
+	switch {
+	case err == nil:
+		return n.WaitForReceipt(ctx, hash)
+	case hash == common.Hash{}:
 		return nil, err
 	}
-	return n.WaitForReceipt(ctx, hash)
+	// A load balancer may have repeated the request after the transaction's block.
+	if receipt, receiptErr := n.TransactionReceipt(ctx, hash); receiptErr == nil && receipt.Status == types.ReceiptStatusSuccessful {
+		return receipt, nil
+	}
+	return nil, fmt.Errorf("send transaction %s, which a block may still include: %w", hash, err)
 }

@@ -2,165 +2,228 @@ package relayer
 
 import (
 	"context"
-	"fmt"
+	"math/big"
 	"slices"
 	"time"
 
-	"github.com/pico-markets/oracle/chain"
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/failover"
 	"github.com/pico-markets/oracle/relay/internal/contract"
+	"github.com/pico-markets/oracle/relay/internal/ethnode"
 )
 
 const (
-	// keepAliveAge is the age of the verifier's newest header at which it gets another, long before it would expire.
-	keepAliveAge = 24 * time.Hour
-	// auditTimeout bounds the delay of a price update by a comparison of the verifier's headers with the oracle's chain.
-	auditTimeout = time.Second
-	// maxChallengedTerms bounds the search for the handover at which a verifier has left the oracle's chain.
-	maxChallengedTerms = 32
+	// headerRetention is how long a header that is no longer the tip waits for the endpoints that have not compared it.
+	headerRetention = 10 * time.Minute
+	// maxHeadersPerComparison bounds the requests to one endpoint in one step.
+	maxHeadersPerComparison = 16
+	// The search for HeaderAccepted starts lookbackBlocks before the first head. It repeats overlapBlocks, which a reorganization
+	// can have replaced, or a lagging backend omitted. Its pages shrink after an error, because providers limit the range.
+	lookbackBlocks, overlapBlocks = 1024, 8
+	minPageBlocks, maxPageBlocks  = 10, 256
 )
 
-// auditor compares the verifier's headers with the oracle's chain.
+// headerID identifies a header as the verifier's tip does.
+type headerID struct {
+	round      uint64
+	hashPrefix [15]byte
+}
+
+// acceptedHeader is a header that the verifier has accepted.
+type acceptedHeader struct {
+	headerID
+	// logged is nil unless an event has the header's certificate.
+	logged *contract.LoggedHeader
+	seenAt time.Time
+	// isCompared is set once any endpoint has answered.
+	isCompared bool
+}
+
+// witness is one endpoint, with what it has said about the verifier's headers.
+type witness struct {
+	endpoint *apiclient.Client
+	// agreed has the headers that need no further comparison with this endpoint, and askedAt the last request for each other one.
+	agreed  map[headerID]bool
+	askedAt map[headerID]time.Time
+	// last is the newest finished comparison. running is nil or the next one, which is complete once done is closed.
+	last, running *comparison
+	done          <-chan struct{}
+	// isSlow is set if the previous comparison has exceeded AuditWait, so that no step waits for the next.
+	isSlow bool
+}
+
+// auditor compares every header that the verifier has accepted with the chain of every endpoint. It does not use the SDK's
+// checkpoint, which can be on the verifier's own branch. The verifier checks whatever evidence an endpoint supplies.
 type auditor struct {
 	*environment
-	// auditedTip is the last tip that was found in the oracle's chain, and auditedCommittee the last committee whose
-	// predecessor's handover was.
-	auditedTip       contract.Tip
-	auditedCommittee chain.Hash
-	// aheadTip was ahead of the oracle, and waits for its comparison. Its round is 0 if there is none.
-	aheadTip contract.Tip
-	// forgedRound is that of the last such tip, if the oracle's chain lacks it, and else 0.
-	forgedRound uint64
+	tasks     *failover.Tasks
+	witnesses []*witness
+	headers   map[headerID]*acceptedHeader
+	// nextBlock is the first block whose events were not searched, or 0. scannedAt is the last time at which there was none.
+	nextBlock, pageBlocks uint64
+	scannedAt             time.Time
+	// handoversComparedAt is the last time at which an endpoint had confirmed the handovers to the verifier's committee.
+	handoversComparedAt time.Time
 }
 
-// compareTip returns submitHistory if target follows a restart, is far newer than the verifier's tip, or does not descend from it.
-// target is the newest header of the verifier's committee.
-func (a *auditor) compareTip(ctx context.Context, v *view, target contract.SignedHeader) (*action, error) {
-	tip := v.state.Tip
-	if target.Round < tip.Round {
-		return a.compareEarlierTip(ctx, v, target)
+func newAuditor(shared *environment) *auditor {
+	a := &auditor{environment: shared, tasks: failover.NewTasks(), headers: map[headerID]*acceptedHeader{}, pageBlocks: maxPageBlocks,
+		scannedAt: shared.Oracle.Now(), handoversComparedAt: shared.Oracle.Now()}
+	for _, endpoint := range shared.source.endpoints {
+		a.witnesses = append(a.witnesses,
+			&witness{endpoint: endpoint, agreed: map[headerID]bool{}, askedAt: map[headerID]time.Time{}, last: new(comparison)})
 	}
-	a.aheadTip, a.forgedRound = contract.Tip{}, 0
-	isExpiring := target.TimestampMs/1000-int64(tip.Time) > int64(keepAliveAge/time.Second)
-	isRequired := target.Incarnation != tip.Incarnation || isExpiring && len(a.Policy.Pairs) == 0 && !target.IsHandover()
-	if !isRequired && tip == a.auditedTip {
-		return nil, nil
-	}
-	ancestor, err := a.findAncestor(ctx, target, tip, isRequired)
-	switch {
-	case ancestor == nil:
-		return nil, err
-	case !tip.IsHeader(&ancestor.Header):
-		a.reportDivergence(tip)
-	case !isRequired:
-		a.auditedTip = tip
-		return nil, nil
-	}
-	calldata, err := contract.SubmitHistory.Encode(target, &ancestor.Header, ancestor.proof)
-	return newAction("history", target.Round, calldata, err)
+	return a
 }
 
-// compareEarlierTip handles a verifier that is ahead of the oracle, as after another relayer's update. A forged branch can stay
-// ahead for ever, so it compares a remembered tip once the oracle has reached that. If they differ, it pins a tip to prove it.
-func (a *auditor) compareEarlierTip(ctx context.Context, v *view, target contract.SignedHeader) (*action, error) {
-	if a.aheadTip.Round == 0 {
-		a.aheadTip = v.state.Tip
+// audit returns the transactions that would stop the verifier, and whether that is on another branch than an endpoint.
+// terms are the SDK's. If isOracleFailing, an endpoint may have changed its branch, so the tip is compared again.
+func (a *auditor) audit(ctx context.Context, at *block, terms []client.Term, isOracleFailing bool) (evidence []*action, isDiverged bool) {
+	tip := a.addHeader(headerID{at.state.Round, at.state.HashPrefix})
+	if err := a.scanEvents(ctx, at); err != nil {
+		a.warn("the verifier's events could not be read, so only its newest round is compared with the oracle's", "error", err)
 	}
-	tip := a.aheadTip
-	if a.forgedRound != 0 {
-		var err error
-		if tip, err = v.reader.ReadPinnedTip(ctx, a.Verifier, a.Account.Address); err != nil {
-			return nil, err
+	for _, w := range a.witnesses {
+		a.collectComparison(w)
+		if isOracleFailing {
+			delete(w.agreed, tip.headerID)
 		}
-		if tip.Round < a.forgedRound {
-			return &action{"pin", v.state.Round, contract.Verifier.EncodeCall("pinTip")}, nil
+		a.startComparison(w, at, terms)
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, a.AuditWait)
+	defer cancel()
+	for _, w := range a.witnesses {
+		if w.running != nil && !w.isSlow {
+			failover.WaitForTask(waitCtx, w.done, a.AuditWait)
 		}
+		a.collectComparison(w)
+		if w.last.auditedTerm.verifierCommittee == at.state.CommitteeHash {
+			a.handoversComparedAt = a.Oracle.Now()
+		}
+		evidence, isDiverged = append(evidence, w.last.evidence...), isDiverged || len(w.last.conflicts) > 0
 	}
-	if target.Round < tip.Round {
-		return nil, nil
-	}
-	ancestor, err := a.findAncestor(ctx, target, tip, a.forgedRound != 0)
-	switch {
-	case ancestor == nil:
-		return nil, err
-	case tip.IsHeader(&ancestor.Header):
-		a.aheadTip, a.forgedRound = v.state.Tip, 0
-		return nil, nil
-	case a.forgedRound == 0:
-		a.forgedRound = tip.Round
-		a.reportDivergence(tip)
-		return a.compareEarlierTip(ctx, v, target)
-	}
-	calldata, err := contract.ChallengeTip.Encode(target, &ancestor.Header, ancestor.proof)
-	return newAction("challenge", target.Round, calldata, err)
+	a.reportUncompared(tip)
+	return evidence, isDiverged
 }
 
-// findAncestor returns the header that the chain of target has in place of tip, or nil. Unless isRequired, a failure is only
-// a warning, so that it stops no price update.
-func (a *auditor) findAncestor(ctx context.Context, target contract.SignedHeader, tip contract.Tip, isRequired bool) (
-	*provenHeader, error,
-) {
-	if !isRequired {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, auditTimeout)
-		defer cancel()
+func (a *auditor) addHeader(id headerID) *acceptedHeader {
+	if a.headers[id] == nil {
+		a.headers[id] = &acceptedHeader{headerID: id, seenAt: a.Oracle.Now()}
 	}
-	ancestor, err := a.source.getFirstHeader(ctx, target.CertifiedHeader, tip.Round)
-	switch {
-	case err == nil:
-		return &ancestor, nil
-	case isRequired:
-		return nil, err
-	}
-	a.warn("the verifier's newest round could not be compared with the oracle's", "round", tip.Round, "error", err)
-	return nil, nil
+	return a.headers[id]
 }
 
-func (a *auditor) reportDivergence(tip contract.Tip) {
-	a.metrics.diverged.Set(1)
-	a.warn("the verifier has accepted a round that is not in the oracle's chain", "round", tip.Round)
-}
-
-// challengeHandovers returns challengeHandover if the verifier has retired a committee with another header than the oracle's chain.
-// termIndex is that of the verifier's committee, or -1.
-func (a *auditor) challengeHandovers(ctx context.Context, v *view, termIndex int) (*action, error) {
-	a.metrics.diverged.Set(0)
-	if a.forgedRound != 0 {
-		a.metrics.diverged.Set(1)
+// scanEvents adds the headers of one page of blocks, because a forger can replace its own tip before a step has seen it.
+func (a *auditor) scanEvents(ctx context.Context, at *block) error {
+	head := at.head.Number.Uint64()
+	if a.nextBlock == 0 {
+		a.nextBlock = head - min(head, lookbackBlocks)
 	}
-	if termIndex < 0 && v.state.Round > v.header.Round || v.state.CommitteeHash == a.auditedCommittee {
-		return nil, nil
-	}
-	terms := v.terms[max(0, len(v.terms)-maxChallengedTerms):]
-	if termIndex >= 0 {
-		terms = v.terms[max(0, termIndex-1):termIndex]
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, auditTimeout)
-		defer cancel()
-	}
-	for _, term := range slices.Backward(terms) {
-		handoverHash, err := v.reader.ReadChallengeableHandover(ctx, a.Verifier, term.CommitteeHash, time.UnixMilli(v.header.TimestampMs))
+	if a.settings.Version > 1 && a.nextBlock != head+1 {
+		first := min(a.nextBlock, head)
+		first -= min(first, overlapBlocks)
+		last := min(head, first+a.pageBlocks-1)
+		query := ethereum.FilterQuery{FromBlock: new(big.Int).SetUint64(first), ToBlock: new(big.Int).SetUint64(last),
+			Addresses: []common.Address{a.Verifier}, Topics: [][]common.Hash{{contract.HeaderAcceptedTopic}}}
+		events, err := ethnode.RetryRead(ctx, func() ([]types.Log, error) { return at.node.FilterLogs(ctx, query) })
 		if err != nil {
-			return nil, err
+			a.pageBlocks = max(minPageBlocks, a.pageBlocks/2)
+			return err
 		}
-		if handoverHash.IsZero() {
-			continue
+		for _, event := range events {
+			logged, err := contract.DecodeLoggedHeader(event.Data)
+			if err != nil {
+				return err
+			}
+			a.addHeader(newHeaderID(logged.Round, logged.Hash)).logged = logged
 		}
-		// This is the latest round if the committee is still active.
-		last, err := a.source.getHandover(ctx, v.header, term.CommitteeHash)
-		if err != nil {
-			return nil, err
-		}
-		if last.Hash() != handoverHash {
-			a.metrics.diverged.Set(1)
-			a.warn("the verifier has followed a handover that is not in the oracle's chain", "hash", handoverHash)
-			calldata, err := contract.EncodeChallenge(last)
-			return newAction("challenge", last.Round, calldata, err)
+		a.nextBlock, a.pageBlocks = last+1, min(maxPageBlocks, a.pageBlocks+1)
+	}
+	if a.settings.Version == 1 || a.nextBlock > head {
+		a.scannedAt = a.Oracle.Now()
+	}
+	return nil
+}
+
+// startComparison passes the tip, the conflicts and then the headers that have waited longest to an idle witness.
+func (a *auditor) startComparison(w *witness, at *block, terms []client.Term) {
+	if w.running != nil {
+		return
+	}
+	var headers []acceptedHeader
+	for id, header := range a.headers {
+		if !w.agreed[id] {
+			headers = append(headers, *header)
 		}
 	}
-	if termIndex < 0 {
-		a.metrics.diverged.Set(1)
-		return nil, markOracleError(fmt.Errorf("the verifier's committee %s is not in the oracle's chain", v.state.CommitteeHash))
+	if len(headers) == 0 && w.last.auditedTerm.verifierCommittee == at.state.CommitteeHash {
+		return
 	}
-	a.auditedCommittee = v.state.CommitteeHash
-	return nil, nil
+	getAskTime := func(header acceptedHeader) time.Time {
+		if header.headerID == (headerID{at.state.Round, at.state.HashPrefix}) || slices.Contains(w.last.conflicts, header.headerID) {
+			return time.Time{}
+		}
+		return w.askedAt[header.headerID].Add(1)
+	}
+	slices.SortFunc(headers, func(x, y acceptedHeader) int { return getAskTime(x).Compare(getAskTime(y)) })
+	headers = headers[:min(len(headers), maxHeadersPerComparison)]
+	for _, header := range headers {
+		w.askedAt[header.headerID] = a.Oracle.Now()
+	}
+	c := &comparison{environment: a.environment, endpoint: w.endpoint, reader: at.node.NewReader(nil), state: at.state, terms: terms,
+		headers: headers, auditedTerm: w.last.auditedTerm}
+	w.running, w.done = c, a.tasks.Start(c.compareAll)
+}
+
+// collectComparison takes over the result of a comparison that has finished.
+func (a *auditor) collectComparison(w *witness) {
+	select {
+	case <-w.done:
+	default:
+		return
+	}
+	c := w.running
+	w.running, w.done, w.isSlow = nil, nil, c.duration > a.AuditWait
+	for _, id := range slices.Concat(c.agreed, c.conflicts) {
+		if header := a.headers[id]; header != nil {
+			header.isCompared, w.agreed[id] = true, !slices.Contains(c.conflicts, id)
+		}
+	}
+	if c.err != nil {
+		a.warn("the verifier's headers could not be compared with an endpoint's", "endpoint", w.endpoint.Name(), "error", c.err)
+		if len(c.conflicts) == 0 && len(c.evidence) == 0 {
+			c.conflicts, c.evidence = w.last.conflicts, w.last.evidence
+		}
+	}
+	if len(c.conflicts) > 0 {
+		a.warn("the verifier has accepted a round that is not in the oracle's chain", "round", c.conflicts[0].round,
+			"endpoint", w.endpoint.Name())
+	}
+	w.last = c
+}
+
+// reportUncompared sets the metric, and forgets the old headers that no endpoint contradicts.
+func (a *auditor) reportUncompared(tip *acceptedHeader) {
+	now := a.Oracle.Now()
+	maxAge := max(now.Sub(a.scannedAt), now.Sub(a.handoversComparedAt))
+	for id, header := range a.headers {
+		age := now.Sub(header.seenAt)
+		if !header.isCompared {
+			maxAge = max(maxAge, age)
+		}
+		isConflict := slices.ContainsFunc(a.witnesses, func(w *witness) bool { return slices.Contains(w.last.conflicts, id) })
+		if header != tip && !isConflict && age > headerRetention {
+			delete(a.headers, id)
+			for _, w := range a.witnesses {
+				delete(w.agreed, id)
+				delete(w.askedAt, id)
+			}
+		}
+	}
+	a.metrics.uncompared.Set(maxAge.Seconds())
 }

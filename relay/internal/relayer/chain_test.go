@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/evm"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
@@ -82,11 +83,14 @@ func TestRelayerWaitsForOracleNodesThatAreBehindTheVerifier(t *testing.T) {
 	f.requireRelayed(round)
 }
 
-func TestTruncationStopsTheVerifierOnlyIfThatHasAcceptedALostRound(t *testing.T) {
-	for name, price := range map[string]string{"relayed": "200", "only read": "100"} {
+func TestTruncationStopsOnlyAVerifierOfVersion1ThatHasAcceptedALostRound(t *testing.T) {
+	for name, price := range map[string]string{"relayed": "200", "only read": "100", "1, relayed": "200", "1, only read": "100"} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
-			r := f.newRelayer()
+			f, checkpointFile := newFixture(t), filepath.Join(t.TempDir(), "checkpoint.json")
+			if strings.HasPrefix(name, "1") {
+				f.useVersion1()
+			}
+			r := f.newRelayer(func(options *relayer.Options) { options.Oracle.CheckpointFile = checkpointFile })
 			f.publishRound(time.Second, "100")
 			r.settle()
 			tip := f.network.Tip
@@ -99,13 +103,19 @@ func TestTruncationStopsTheVerifierOnlyIfThatHasAcceptedALostRound(t *testing.T)
 			f.network.Restart(10)
 			f.network.AddRounds(3)
 			round := f.publishRound(time.Second, "110")
-			if actions := r.settle(); name == "relayed" {
+			if actions := r.settle(); name == "1, relayed" {
 				require.Equal(t, []string{"history"}, actions)
 				f.requireStopped(r, contract.Truncated)
 			} else {
 				require.Equal(t, []string{"history", "update"}, actions)
 				f.requireRelayed(round)
 			}
+			require.Zero(t, r.readMetric("diverged"))
+
+			require.NoError(t, r.Close())
+			reader := must(client.New(r.Oracle))
+			defer reader.Close()
+			require.NotNil(t, reader.GetTruncation(), "another reader of the checkpoint must still learn of the truncation")
 		})
 	}
 }
@@ -210,7 +220,7 @@ func TestEndpointWithoutHistoryStopsNoUpdateAndNoHandover(t *testing.T) {
 	r = f.newRelayer(func(options *relayer.Options) { options.Oracle.CheckpointFile = checkpointFile })
 	require.Equal(t, []string{"update"}, r.settle())
 	f.requireRelayed(round)
-	require.Contains(t, r.log.String(), "last handover could not be compared")
+	require.NotContains(t, r.log.String(), "could not be compared", "a comparison needs no proof of history")
 }
 
 func TestForgedRestartStopsTheVerifier(t *testing.T) {
@@ -228,8 +238,10 @@ func TestForgedRestartStopsTheVerifier(t *testing.T) {
 	f.requireStopped(r, contract.Forked)
 }
 
+// Version 1 has no events, so only a pinned tip proves the branch.
 func TestBranchThatStaysAheadOfTheOracleStopsTheVerifier(t *testing.T) {
 	f := newFixture(t)
+	f.useVersion1()
 	r, branch := f.newRelayer(), f.branchChain()
 	for _, expectedActions := range [][]string{nil, {"pin"}, {"challenge"}} {
 		options := newPriceOptions("1")

@@ -299,3 +299,33 @@ func TestStandbySendsOnlyWhatThePrimaryLeavesUndone(t *testing.T) {
 	require.Equal(t, []string{"update"}, standby.settle())
 	f.requireRelayed(round)
 }
+
+func TestStandbySendsNothingWhileThePrimaryFollowsAMovingMarket(t *testing.T) {
+	f := newFixture(t)
+	primary, standby := f.newRelayer(), f.newRelayer(func(options *relayer.Options) {
+		options.Account, options.StandbyDelay = anvil.GetAccount(1), 10*time.Second
+	})
+	for _, price := range []string{"100", "110", "120", "130", "140"} {
+		f.publishRound(4*time.Second, price)
+		standby.step()
+		primary.settle()
+	}
+	require.Zero(t, standby.readMetric("transactions_total"))
+}
+
+func TestWaitingUpdateOfAnOutdatedPriceIsReplaced(t *testing.T) {
+	for name, price := range map[string]string{"a spike has ended": "100", "the price has moved on": "50"} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			r := f.newRelayer()
+			f.publishRound(time.Second, "100")
+			r.settle()
+			f.publishRound(time.Second, "70")
+			r.step()
+			round := f.publishRound(replaceAfter, price)
+			r.step()
+			f.mineBlock()
+			f.requireRelayed(round)
+		})
+	}
+}

@@ -10,6 +10,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -53,18 +55,30 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWithPairs(t, 12) }
+
+func newFixtureWithPairs(t *testing.T, pairCount int) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, network: apitest.NewNetwork(4, 12, time.Unix(1_800_000_000, 0))}
+	f := &fixture{t: t, network: apitest.NewNetwork(4, pairCount, time.Unix(1_800_000_000, 0))}
 	f.network.AddRounds(1)
 	f.oracle = f.network.StartNode(t, apitest.NodeOptions{})
 	f.rpcURL = evmtest.StartAnvil(t, "--no-mining", "--timestamp", fmt.Sprint(f.network.Now().Unix()))
 	f.node = must(ethnode.New(f.rpcURL, time.Minute))
-	code := must(contract.EncodeVerifierDeployment(f.network.Genesis, f.network.Tip.Header, f.network.Tip.Committee, time.Minute))
-	hash := must(f.node.SendCall(t.Context(), otherAccount, nil, code))
-	f.mineBlock()
-	f.verifier = must(f.node.WaitForReceipt(t.Context(), hash)).ContractAddress
+	f.deployVerifier(contract.Verifier)
 	return f
+}
+
+func (f *fixture) deployVerifier(artifact *contract.Artifact) {
+	code := must(contract.EncodeVerifierDeployment(f.network.Genesis, f.network.Tip.Header, f.network.Tip.Committee, time.Minute))
+	code = slices.Concat(artifact.Bytecode, code[len(contract.Verifier.Bytecode):])
+	hash := must(f.node.SendCall(f.t.Context(), otherAccount, nil, code))
+	f.mineBlock()
+	f.verifier = must(f.node.WaitForReceipt(f.t.Context(), hash)).ContractAddress
+}
+
+// useVersion1 replaces the verifier by one with the code of release 0.3.0.
+func (f *fixture) useVersion1() {
+	f.deployVerifier(contract.MustParseArtifact(must(os.ReadFile("testdata/PriceVerifier1.json"))))
 }
 
 func (f *fixture) callAnvil(method string, arguments ...any) {
@@ -139,7 +153,8 @@ func (f *fixture) newRelayer(configure ...func(*relayer.Options)) *testRelayer {
 		Nodes:  []*ethnode.Node{f.node}, Account: anvil.GetAccount(0), Verifier: f.verifier,
 		Policy: relayer.Policy{Pairs: []string{"BTC-USD"}, DeviationBps: 50, Heartbeat: 10 * time.Minute, ToleranceBps: 50,
 			MaxEvidenceAge: 4 * time.Minute},
-		ReplaceAfter: replaceAfter, MaxFee: big.NewInt(1000 * params.GWei), MinBalance: big.NewInt(params.Ether),
+		ReplaceAfter: replaceAfter, AuditWait: time.Minute,
+		MaxFee: big.NewInt(1000 * params.GWei), MinBalance: big.NewInt(params.Ether),
 		Logger: slog.New(slog.NewTextHandler(&r.log, nil)), Registry: r.registry,
 	}
 	for _, change := range configure {

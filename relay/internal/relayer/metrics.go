@@ -10,9 +10,9 @@ import (
 
 type metrics struct {
 	// These are absent until they are known.
-	balance, verifierStatus, verifierTime, priceTime *prometheus.GaugeVec
-	minBalance, lastSuccess, overdue, diverged       prometheus.Gauge
-	errors, transactions, gasUsed                    *prometheus.CounterVec
+	balance, verifierStatus, verifierTime, priceTime       *prometheus.GaugeVec
+	minBalance, lastSuccess, overdue, diverged, uncompared prometheus.Gauge
+	errors, transactions, gasUsed                          *prometheus.CounterVec
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -33,6 +33,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		lastSuccess:    newGauge("last_success_timestamp_seconds", "Time of the last step without an error."),
 		overdue:        newGauge("overdue_seconds", "How long a transaction has been due, beyond the standby delay."),
 		diverged:       newGauge("diverged", "1 while the verifier is active on another branch than the oracle's nodes."),
+		uncompared:     newGauge("uncompared_seconds", "How long a header of the verifier has awaited its comparison with the oracle."),
 		errors:         newCounters("errors_total", "Failed steps, by their source: oracle or evm.", "source"),
 		transactions: newCounters("transactions_total",
 			"Transactions by action and result: sent, and then succeeded, reverted or displaced by one of another process.", "action",

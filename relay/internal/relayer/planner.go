@@ -4,190 +4,200 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
-	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/evm"
 	"github.com/pico-markets/oracle/relay/internal/contract"
+	"github.com/pico-markets/oracle/relay/internal/ethnode"
 )
 
 // action is a call of the verifier, with the round that it submits.
 type action struct {
-	name     string
-	round    uint64
-	calldata []byte
+	name  string
+	round uint64
+	// encode returns the calldata. It may wait for late votes, so it runs only before a transaction is sent.
+	encode func(context.Context) ([]byte, error)
+	// causes identify what the action resolves. Each stays the same from step to step until anybody resolves it.
+	causes []string
+	// isOptional marks an action that only saves gas.
+	isOptional bool
+	// quotes are those of an update, by pair, and roundTime is their time in Unix seconds.
+	quotes    map[string]quote
+	roundTime int64
+	// correctsWaiting is set if the waiting transaction would store a result that the oracle has since left.
+	correctsWaiting bool
 }
 
-func newAction(name string, round uint64, calldata []byte, err error) (*action, error) {
-	if err != nil {
-		return nil, fmt.Errorf("encode %s: %w", name, err)
-	}
-	return &action{name, round, calldata}, nil
+// newAction returns an action that stays due while the verifier has the committee and the incarnation of state.
+func newAction(name string, round uint64, state *contract.State, encode func(context.Context) ([]byte, error)) *action {
+	cause := fmt.Sprintln(name, state.CommitteeHash, state.Incarnation, state.MissingKeyCount)
+	return &action{name: name, round: round, encode: encode, causes: []string{cause}}
 }
 
-// environment is what a planner and its auditor share.
+// environment is what the parts of a relayer share.
 type environment struct {
 	*Options
 	source  *source
 	metrics *metrics
 	warn    func(message string, arguments ...any)
+	// settings are nil until the first step has read them.
+	settings *contract.Settings
 }
 
-// planner finds the transaction that is due.
+// block is what a step has read from the latest block of an EVM node.
+type block struct {
+	node    *ethnode.Node
+	head    *types.Header
+	reader  contract.Reader
+	state   *contract.State
+	balance *big.Int
+}
+
+// planner finds the transactions that are due.
 type planner struct {
 	*environment
-	auditor auditor
+	auditor *auditor
 	// keysDeferredAt is the verifier's round when storeKeys first yielded to a price update, or 0.
 	keysDeferredAt uint64
 }
 
 // view is what one step knows.
 type view struct {
-	reader contract.Reader
-	state  *contract.State
+	*block
 	latest *client.Snapshot
 	header *chain.CertifiedHeader
 	// terms end with that of the header's next committee.
 	terms []client.Term
+	// waiting is the action of the transaction that waits for a block, or nil.
+	waiting *action
 }
 
-// findAction returns the most urgent transaction, or nil.
-func (p *planner) findAction(ctx context.Context, reader contract.Reader) (*action, error) {
-	state, err := reader.ReadState(ctx, p.Verifier)
-	if err != nil {
-		return nil, err
-	}
+// findActions returns the transactions that are due, from the most urgent on. An error does not invalidate them.
+func (p *planner) findActions(ctx context.Context, at *block, waiting *action) ([]*action, error) {
 	p.metrics.verifierStatus.Reset()
-	p.metrics.verifierStatus.WithLabelValues(state.Status.String()).Set(1)
-	p.metrics.verifierTime.WithLabelValues().Set(float64(state.Time))
-	if state.Status != contract.Active {
+	p.metrics.verifierStatus.WithLabelValues(at.state.Status.String()).Set(1)
+	p.metrics.verifierTime.WithLabelValues().Set(float64(at.state.Time))
+	if at.state.Status != contract.Active {
 		p.metrics.diverged.Set(0)
-		p.warn("the verifier has stopped for good, and its consumers need a new one", "status", state.Status.String())
+		p.metrics.uncompared.Set(0)
+		p.warn("the verifier has stopped for good, and its consumers need a new one", "status", at.state.Status.String())
 		return nil, nil
 	}
 
-	latest, latestErr := p.source.getLatestRound(ctx)
-	if fork, isFork := errors.AsType[*client.ForkError](latestErr); isFork {
-		return p.reportFork(ctx, state, fork)
+	latest, err := p.source.getLatestRound(ctx)
+	terms := p.source.Checkpoint().Terms
+	actions, isDiverged := p.auditor.audit(ctx, at, terms, err != nil)
+	if fork, isFork := errors.AsType[*client.ForkError](err); isFork {
+		p.warn("the oracle network has forked", "error", fork)
+		actions, isDiverged = slices.Insert(actions, 0, p.newForkAction(at.state, &fork.Trusted, &fork.Conflicting, fork.Proof)), true
+	} else if latest != nil {
+		v := &view{block: at, latest: latest, header: new(chain.NewCertifiedHeader(latest.WireRound())), waiting: waiting}
+		v.terms = slices.DeleteFunc(slices.Clone(terms), func(term client.Term) bool { return term.FirstRound > latest.Header.Round+1 })
+		due, followErr := p.followChain(ctx, v)
+		actions, err = append(actions, due...), errors.Join(followErr, err)
+		isDiverged = isDiverged || errors.Is(followErr, errForeignCommittee)
 	}
-	if latest == nil {
-		return nil, latestErr
-	}
-	v := &view{reader: reader, state: state, latest: latest, header: new(chain.NewCertifiedHeader(latest.WireRound()))}
-	v.terms = slices.DeleteFunc(slices.Clone(p.source.Checkpoint().Terms), func(term client.Term) bool {
-		return term.FirstRound > latest.Header.Round+1
+	p.metrics.diverged.Set(map[bool]float64{true: 1}[isDiverged])
+	return actions, err
+}
+
+func (e *environment) newForkAction(state *contract.State, a, b *chain.CertifiedHeader, proof *chain.HistoryProof) *action {
+	return newAction("fork", b.Round, state, func(ctx context.Context) ([]byte, error) {
+		signedA, errA := e.source.addCommittee(ctx, a)
+		signedB, errB := e.source.addCommittee(ctx, b)
+		if err := errors.Join(errA, errB); err != nil {
+			return nil, err
+		}
+		signedA.HasStoredKeys, signedB.HasStoredKeys = state.HasKeysOf(a.CommitteeHash), state.HasKeysOf(b.CommitteeHash)
+		return contract.EncodeFork(signedA, signedB, proof)
 	})
-	if due, isCurrent, err := p.followChain(ctx, v); !isCurrent || latestErr != nil {
-		if due != nil {
-			return due, nil
-		}
-		return nil, errors.Join(err, latestErr)
-	}
-	return p.findPaidAction(ctx, v)
 }
 
-func (p *planner) reportFork(ctx context.Context, state *contract.State, fork *client.ForkError) (*action, error) {
-	p.warn("the oracle network has forked", "error", fork)
-	p.metrics.diverged.Set(1)
-	trusted, trustedErr := p.source.addCommittee(ctx, &fork.Trusted)
-	conflicting, conflictingErr := p.source.addCommittee(ctx, &fork.Conflicting)
-	if err := errors.Join(trustedErr, conflictingErr); err != nil {
-		return nil, err
-	}
-	trusted.HasStoredKeys, conflicting.HasStoredKeys = state.HasKeysOf(trusted.CommitteeHash), state.HasKeysOf(conflicting.CommitteeHash)
-	calldata, err := contract.EncodeFork(trusted, conflicting, fork.Proof)
-	return newAction("fork", conflicting.Round, calldata, err)
-}
+var errForeignCommittee = errors.New("the verifier's committee is not in the oracle's chain")
 
-// followChain returns the transaction that moves the verifier towards the latest round's committee and incarnation, or that stops it.
-// Without one, isCurrent says whether the verifier would accept the latest round.
-func (p *planner) followChain(ctx context.Context, v *view) (due *action, isCurrent bool, err error) {
+// followChain returns the transactions that move the verifier towards the latest round.
+func (p *planner) followChain(ctx context.Context, v *view) (actions []*action, err error) {
 	termIndex := slices.IndexFunc(v.terms, func(term client.Term) bool { return term.CommitteeHash == v.state.CommitteeHash })
-	if due, err = p.auditor.challengeHandovers(ctx, v, termIndex); due != nil || termIndex < 0 {
-		return due, false, err
-	} else if err != nil {
-		p.warn("the verifier's last handover could not be compared with the oracle's", "error", err)
-	}
-	target, isLastTerm := contract.SignedHeader{CertifiedHeader: v.header, Committee: v.latest.Committee}, termIndex == len(v.terms)-1
-	if !isLastTerm {
-		if target, err = p.source.getHandover(ctx, v.header, v.state.CommitteeHash); err != nil {
-			return nil, false, err
+	switch isLastTerm := termIndex == len(v.terms)-1; {
+	case termIndex < 0 && v.state.Round > v.header.Round:
+		return nil, nil // The oracle's nodes may be behind. The auditor compares the handover.
+	case termIndex < 0:
+		return nil, markOracleError(fmt.Errorf("%w: %s", errForeignCommittee, v.state.CommitteeHash))
+	case isLastTerm && v.header.IsHandover():
+		if p.settings.Version == 1 {
+			return nil, nil // It verifies no round of a retired committee.
 		}
+		return p.findUpdates(ctx, v)
+	case isLastTerm && v.header.Incarnation == v.state.Incarnation:
+		return p.findPaidActions(ctx, v)
+	}
+
+	target, err := p.source.getHandover(ctx, v.header, v.state.CommitteeHash)
+	if err != nil {
+		return nil, err
 	}
 	target.HasStoredKeys = v.state.HasKeysOf(target.CommitteeHash)
 	switch {
-	case target.CommitteeHash != v.state.CommitteeHash:
-		return nil, false, nil // The successor has no round yet.
-	case isLastTerm || target.Round >= v.state.Round:
-		if due, err = p.auditor.compareTip(ctx, v, target); due != nil || err != nil {
-			return due, false, err
+	case target.Incarnation > v.state.Incarnation:
+		if target.Round < v.state.Round {
+			return nil, nil // The tip is on another branch, which the auditor proves once the oracle has reached its round.
 		}
+		return []*action{newAction("history", target.Round, v.state, func(ctx context.Context) ([]byte, error) {
+			return p.encodeRestart(ctx, v.state, target)
+		})}, nil
+	case !target.IsHandover():
+		return nil, nil // The oracle's nodes lack the verifier's restart.
+	case target.Round == v.header.Round && target.Incarnation == v.state.Incarnation:
+		// This update also ends the committee's term, so it delays the handover without risk.
+		actions, err = p.findUpdates(ctx, v)
 	}
-	if isLastTerm {
-		return nil, target.Incarnation == v.state.Incarnation, nil
-	}
-	next, err := p.source.GetCommittee(ctx, target.NextCommitteeHash)
-	if err != nil {
-		return nil, false, markOracleError(err)
-	}
-	target.CertifiedHeader = new(*target.CertifiedHeader)
-	target.Certificate = p.source.FetchCertificate(ctx, &target.Header, target.Committee, target.Certificate)
-	calldata, err := contract.EncodeHandover(target, next)
-	due, err = newAction("handover", target.Round, calldata, err)
-	return due, false, err
+	return append(actions, p.newHandoverAction(v.state, target)), err
 }
 
-// findPaidAction returns a price update or storeKeys. While both are due, storeKeys yields to one update.
-func (p *planner) findPaidAction(ctx context.Context, v *view) (*action, error) {
-	update, err := p.findUpdate(ctx, v)
-	if err != nil || !p.Policy.StoresKeys || v.state.MissingKeyCount == 0 {
-		p.keysDeferredAt = 0
-		return update, err
+// encodeRestart returns submitHistory for target, the newest header of the verifier's committee.
+func (p *planner) encodeRestart(ctx context.Context, state *contract.State, target contract.SignedHeader) ([]byte, error) {
+	ancestor, err := p.source.getFirstHeader(ctx, target.CertifiedHeader, state.Round)
+	switch {
+	case err == nil:
+		return contract.SubmitHistory.Encode(target, &ancestor.Header, ancestor.proof)
+	case p.settings.Version == 1:
+		return nil, fmt.Errorf("a verifier of version 1 follows a restart only with a --url that has round %d: %w", state.Round, err)
 	}
-	if update != nil && (p.keysDeferredAt == 0 || p.keysDeferredAt == v.state.Round) {
-		p.keysDeferredAt = v.state.Round
-		return update, nil
-	}
-	calldata, err := contract.EncodeStoreKeys(v.latest.Committee, v.state.MissingKeyCount)
-	return newAction("keys", v.header.Round, calldata, err)
+	p.warn("no endpoint has the verifier's newest round, so the restart voids its stored results", "round", state.Round, "error", err)
+	return contract.SubmitHistory.Encode(target, nil, nil)
 }
 
-func (p *planner) findUpdate(ctx context.Context, v *view) (*action, error) {
-	committee, round := v.latest.Committee, v.latest.WireRound()
-	pairIDs := make([]uint16, len(p.Policy.Pairs))
-	for index, pair := range p.Policy.Pairs {
-		id, err := evm.FindPairID(committee, pair)
+func (e *environment) newHandoverAction(state *contract.State, handover contract.SignedHeader) *action {
+	return newAction("handover", handover.Round, state, func(ctx context.Context) ([]byte, error) {
+		next, err := e.source.GetCommittee(ctx, handover.NextCommitteeHash)
 		if err != nil {
 			return nil, markOracleError(err)
 		}
-		pairIDs[index] = uint16(id)
-	}
-	storedPrices, err := v.reader.ReadStoredPrices(ctx, p.Verifier, pairIDs...)
-	if err != nil {
-		return nil, err
-	}
+		withLateVotes := handover
+		withLateVotes.CertifiedHeader = new(*handover.CertifiedHeader)
+		withLateVotes.Certificate = e.source.FetchCertificate(ctx, &handover.Header, handover.Committee, handover.Certificate)
+		return contract.EncodeHandover(withLateVotes, next)
+	})
+}
 
-	var pairs []string
-	var isAnyDue bool
-	for index, pair := range p.Policy.Pairs {
-		p.metrics.priceTime.WithLabelValues(pair).Set(float64(storedPrices[index].Time.Int64()))
-		var result chain.Result
-		if pairIndex := committee.FindPair(pair); pairIndex >= 0 {
-			result = round.Results[pairIndex]
-		}
-		isDue, isNearlyDue := p.Policy.assess(storedPrices[index], result, time.UnixMilli(v.latest.TimestampMs()))
-		if isAnyDue = isAnyDue || isDue; isNearlyDue {
-			pairs = append(pairs, pair)
-		}
+// findPaidActions returns price updates and storeKeys. While both are due, storeKeys yields to one update.
+func (p *planner) findPaidActions(ctx context.Context, v *view) ([]*action, error) {
+	updates, err := p.findUpdates(ctx, v)
+	if err != nil || !p.Policy.StoresKeys || v.state.MissingKeyCount == 0 {
+		p.keysDeferredAt = 0
+		return updates, err
 	}
-	if !isAnyDue {
-		return nil, nil
+	keys := newAction("keys", v.header.Round, v.state, func(context.Context) ([]byte, error) {
+		return contract.EncodeStoreKeys(v.latest.Committee, v.state.MissingKeyCount)
+	})
+	keys.isOptional = true
+	if len(updates) > 0 && (p.keysDeferredAt == 0 || p.keysDeferredAt == v.state.Round) {
+		p.keysDeferredAt = v.state.Round
+		return updates, nil
 	}
-	update, err := v.latest.FetchLateVotes(ctx).GetUpdate(pairs, evm.Options{IncludeKeys: v.state.MissingKeyCount > 0})
-	if err != nil {
-		return nil, markOracleError(err)
-	}
-	return &action{"update", update.Round, update.Calldata}, nil
+	return slices.Insert(updates, 0, keys), nil
 }

@@ -24,24 +24,31 @@ type Policy struct {
 	StoresKeys bool
 }
 
-// assess compares a stored result with that of a round of the given time, which is the zero Result for a delisted pair.
+// quote is what a Policy compares of a stored or certified result. Its estimate is 0 without a price.
+type quote struct {
+	estimate *big.Int
+	isUsable bool
+}
+
+// convertResult takes the zero Result for a delisted pair.
+func (p *Policy) convertResult(result chain.Result) quote {
+	return quote{contract.ScalePrice(result.Estimate), result.PriceWithin(p.ToleranceBps, p.MaxEvidenceAge) != chain.NoPrice}
+}
+
+func (p *Policy) convertStoredPrice(stored contract.StoredPrice) quote {
+	return quote{stored.Estimate, stored.Estimate.Sign() != 0 && stored.DistanceBps.Cmp(big.NewInt(int64(p.ToleranceBps))) <= 0 &&
+		stored.EvidenceAge.Cmp(big.NewInt(int64(p.MaxEvidenceAge/time.Second))) <= 0}
+}
+
+// assess compares a quote with that of a round which is age newer.
 // A pair that is not due but nearly so joins another pair's update, which costs a thirtieth of its own.
-func (p *Policy) assess(stored contract.StoredPrice, result chain.Result, roundTime time.Time) (isDue, isNearlyDue bool) {
-	age := roundTime.Sub(time.Unix(stored.Time.Int64(), 0))
-	if age < time.Second {
-		return false, false
-	}
-	estimate := contract.ScalePrice(result.Estimate)
-	wasUsable := stored.Estimate.Sign() != 0 && stored.DistanceBps.Cmp(big.NewInt(int64(p.ToleranceBps))) <= 0 &&
-		stored.EvidenceAge.Cmp(big.NewInt(int64(p.MaxEvidenceAge/time.Second))) <= 0
-	isUsable := result.PriceWithin(p.ToleranceBps, p.MaxEvidenceAge) != chain.NoPrice
-	if stored.Time.Sign() == 0 || wasUsable != isUsable || estimate.Sign() != stored.Estimate.Sign() {
+func (p *Policy) assess(old, latest quote, age time.Duration) (isDue, isNearlyDue bool) {
+	if old.isUsable != latest.isUsable || old.estimate.Sign() != latest.estimate.Sign() {
 		return true, true
 	}
-
-	move := new(big.Int).Sub(estimate, stored.Estimate)
+	move := new(big.Int).Sub(latest.estimate, old.estimate)
 	move.Abs(move).Mul(move, big.NewInt(basisPointsPerUnit))
-	threshold := new(big.Int).Mul(stored.Estimate, big.NewInt(int64(p.DeviationBps)))
+	threshold := new(big.Int).Mul(old.estimate, big.NewInt(int64(p.DeviationBps)))
 	hasMoved := func() bool { return move.Sign() != 0 && move.Cmp(threshold) >= 0 }
 	isDue = age >= p.Heartbeat || hasMoved()
 	move.Lsh(move, 1)

@@ -88,7 +88,7 @@ func TestRelayerWithoutPairsKeepsTheVerifierFromExpiring(t *testing.T) {
 	require.Empty(t, r.settle())
 	round := f.publishRound(time.Second, "100")
 	f.mineBlock()
-	require.Equal(t, []string{"history"}, r.settle())
+	require.Equal(t, []string{"update"}, r.settle())
 	require.True(t, f.readState().IsHeader(&round.Header))
 }
 
@@ -151,4 +151,23 @@ func TestEveryDocumentedMetricIsExported(t *testing.T) {
 	}
 	require.Subset(t, exported, append(findNames("docs/guides/contracts.md"), findNames("deploy/relay-alerts.yml")...))
 	require.Subset(t, findNames("docs/guides/contracts.md"), exported)
+}
+
+func TestLastRoundBeforeAHaltIsRelayedWhileTheVerifierAcceptsIt(t *testing.T) {
+	f := newFixture(t)
+	round := f.publishRound(time.Second, "70")
+	f.network.AdvanceClock(40 * time.Second)
+	f.newRelayer().step()
+	f.mineBlock()
+	f.requireRelayed(round)
+}
+
+func TestManyPairsAreSplitIntoSeveralUpdates(t *testing.T) {
+	f := newFixtureWithPairs(t, 1200)
+	round, r := f.publishRound(time.Second, "100"), f.newRelayer(func(options *relayer.Options) {
+		options.Policy.Pairs = f.network.Tip.Committee.Pairs
+	})
+	require.Equal(t, []string{"update", "update"}, r.settle())
+	f.requireRelayed(round)
+	require.Equal(t, round.Header.TimestampMs/1000, f.readPrice(1199).Time.Int64())
 }

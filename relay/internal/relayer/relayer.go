@@ -1,9 +1,10 @@
 // Package relayer keeps a PriceVerifier current. It stores nothing: each step compares the contract's state in the latest block
-// with the oracle's verified chain, and sends the one transaction that is due. So a crash, a reorganization or another relayer
+// with the oracle's verified chain, and sends the most urgent transaction that is due. So a crash, a reorganization or another relayer
 // needs no recovery.
 package relayer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/evm"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
@@ -30,8 +30,11 @@ const (
 	logInterval = time.Minute
 )
 
-// errWrongNetwork ends Run, as does evm.ErrUnknownPair.
-var errWrongNetwork = errors.New("the verifier follows another network")
+// These errors end Run, as does evm.ErrUnknownPair.
+var (
+	errWrongNetwork  = errors.New("the verifier follows another network")
+	errNewerVerifier = errors.New("the verifier needs a newer relayer")
+)
 
 // Options configure a Relayer. Every field is required, but Pairs and StandbyDelay may be zero.
 type Options struct {
@@ -46,6 +49,8 @@ type Options struct {
 	StandbyDelay time.Duration
 	// ReplaceAfter is how long a transaction may wait before one with higher fees and a newer round replaces it.
 	ReplaceAfter time.Duration
+	// AuditWait bounds the delay of a step by the comparison of the verifier's headers with the oracle's, which then continues.
+	AuditWait time.Duration
 	// MaxFee bounds the fee per gas, and MinBalance is the threshold of the alert. Both are in wei.
 	MaxFee, MinBalance *big.Int
 	Logger             *slog.Logger
@@ -59,10 +64,11 @@ type Relayer struct {
 	sender  *sender
 	metrics *metrics
 
-	nodeIndex        int
-	isNetworkChecked bool
-	// dueSince is zero while no transaction is due.
-	dueSince    time.Time
+	nodeIndex int
+	// headNumber is that of the previous step, or nil.
+	headNumber *big.Int
+	// dueSince has the causes of the actions that are due.
+	dueSince    map[string]time.Time
 	lastWarning map[string]time.Time
 }
 
@@ -73,22 +79,25 @@ func New(options Options) (*Relayer, error) {
 		return nil, err
 	}
 	r := &Relayer{Options: options, metrics: newMetrics(options.Registry), lastWarning: map[string]time.Time{}}
-	shared := &environment{&r.Options, source, r.metrics, r.logWarning}
-	r.planner = &planner{environment: shared, auditor: auditor{environment: shared}}
-	r.sender = &sender{options: &r.Options, metrics: r.metrics}
+	shared := &environment{Options: &r.Options, source: source, metrics: r.metrics, warn: r.logWarning}
+	r.planner = &planner{environment: shared, auditor: newAuditor(shared)}
+	r.sender = &sender{environment: shared}
 	r.metrics.minBalance.Set(convertToEther(options.MinBalance))
 	return r, nil
 }
 
-// Close writes the oracle's checkpoint.
-func (r *Relayer) Close() error { return r.planner.source.Close() }
+// Close ends the comparisons in the background, and writes the oracle's checkpoint.
+func (r *Relayer) Close() error {
+	r.planner.auditor.tasks.Stop()
+	return r.planner.source.Close()
+}
 
 // Run calls Step at every interval until ctx ends. It fails only for a wrong configuration.
 func (r *Relayer) Run(ctx context.Context, interval time.Duration) error {
 	for {
 		err := r.Step(ctx)
 		switch {
-		case errors.Is(err, errWrongNetwork) || errors.Is(err, evm.ErrUnknownPair):
+		case errors.Is(err, errWrongNetwork) || errors.Is(err, errNewerVerifier) || errors.Is(err, evm.ErrUnknownPair):
 			return err
 		case err != nil && ctx.Err() == nil:
 			r.logWarning("a step has failed", "error", err)
@@ -99,23 +108,24 @@ func (r *Relayer) Run(ctx context.Context, interval time.Duration) error {
 	}
 }
 
-// Step sends or replaces at most one transaction. After an error that an EVM node may have caused, the next step uses another.
+// Step sends or replaces at most one transaction. After a failure that an EVM node may have caused, the next step uses another.
 func (r *Relayer) Step(ctx context.Context) error {
-	node, now, previousSentAt := r.Nodes[r.nodeIndex], r.Oracle.Now(), r.sender.sentAt
-	head, err := node.HeaderByNumber(ctx, nil)
+	node, now := r.Nodes[r.nodeIndex], r.Oracle.Now()
+	var isSuspect bool
+	head, err := r.fetchHead(ctx, node)
 	if err == nil {
-		err = r.relayAtHead(ctx, node, head)
+		isSuspect, err = r.relayAtHead(ctx, node, head)
 	}
-	if _, isOracleError := errors.AsType[oracleError](err); isOracleError {
-		r.metrics.errors.WithLabelValues("oracle").Inc()
-		return err
-	}
+	_, isOracleError := errors.AsType[oracleError](err)
 	// A node can also fail silently: it falls behind, or does not pass transactions on.
-	hasReplaced := !previousSentAt.IsZero() && r.sender.sentAt.After(previousSentAt) && len(r.sender.attempts) > 1
-	if err != nil || hasReplaced || now.Sub(time.Unix(int64(head.Time), 0)) > maxHeadAge {
+	if err != nil && !isOracleError || isSuspect || now.Sub(time.Unix(int64(head.Time), 0)) > maxHeadAge {
 		r.nodeIndex = (r.nodeIndex + 1) % len(r.Nodes)
 	}
-	if err != nil {
+	switch {
+	case isOracleError:
+		r.metrics.errors.WithLabelValues("oracle").Inc()
+		return err
+	case err != nil:
 		r.metrics.errors.WithLabelValues("evm").Inc()
 		return fmt.Errorf("%s: %w", node.Name, err)
 	}
@@ -123,63 +133,102 @@ func (r *Relayer) Step(ctx context.Context) error {
 	return nil
 }
 
-func (r *Relayer) relayAtHead(ctx context.Context, node *ethnode.Node, head *types.Header) error {
-	reader := node.NewReader(head.Number)
-	if err := r.checkNetwork(ctx, reader); err != nil {
-		return err
-	}
-	if err := r.checkBalance(ctx, node, head); err != nil {
-		return err
-	}
-	hasSucceeded, err := r.sender.updateNonce(ctx, node, head)
+// fetchHead returns the latest block. A lower one than before counts only if the node has no block with the earlier number,
+// because it usually comes from a lagging backend of a load balancer.
+func (r *Relayer) fetchHead(ctx context.Context, node *ethnode.Node) (*types.Header, error) {
+	head, err := node.HeaderByNumber(ctx, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	due, err := r.planner.findAction(ctx, reader)
-	if err != nil {
-		return err
+	if r.headNumber != nil && head.Number.Cmp(r.headNumber) < 0 {
+		higher, err := ethnode.RetryRead(ctx, func() (*types.Header, error) { return node.HeaderByNumber(ctx, r.headNumber) })
+		if err == nil {
+			head = higher
+		}
 	}
-
-	now := r.Oracle.Now()
-	if due == nil || hasSucceeded || r.dueSince.IsZero() {
-		r.dueSince = now
-	}
-	r.metrics.overdue.Set(max(0, now.Sub(r.dueSince)-r.StandbyDelay).Seconds())
-	if due == nil {
-		r.dueSince = time.Time{}
-		return nil
-	}
-	if now.Sub(r.dueSince) < r.StandbyDelay {
-		return nil
-	}
-	return r.sender.send(ctx, node, head, due)
+	r.headNumber = head.Number
+	return head, nil
 }
 
-func (r *Relayer) checkNetwork(ctx context.Context, reader contract.Reader) error {
-	if r.isNetworkChecked {
+// relayAtHead reports whether node has refused a transaction, or has not brought the previous one into a block.
+func (r *Relayer) relayAtHead(ctx context.Context, node *ethnode.Node, head *types.Header) (isSuspect bool, err error) {
+	reader := node.NewReader(head.Number)
+	if err := r.loadSettings(ctx, reader); err != nil {
+		return false, err
+	}
+	state, err := reader.ReadState(ctx, r.Verifier)
+	if err != nil {
+		return false, err
+	}
+	balance, err := r.readBalance(ctx, node, head)
+	if err != nil {
+		return false, err
+	}
+	if err := r.sender.updateNonce(ctx, node, head); err != nil {
+		return false, err
+	}
+	at := &block{node, head, reader, state, balance}
+	actions, err := r.planner.findActions(ctx, at, r.sender.waitingAction)
+	if len(actions) == 0 && err != nil {
+		return false, err
+	} else if err != nil {
+		r.logWarning("a part of a step has failed", "error", err)
+	}
+	return r.sender.sendFirst(ctx, at, r.selectOverdue(actions))
+}
+
+// selectOverdue returns the actions that have been due for StandbyDelay, or that replace a waiting transaction.
+func (r *Relayer) selectOverdue(actions []*action) (selected []*action) {
+	now, dueSince := r.Oracle.Now(), map[string]time.Time{}
+	var maxOverdue time.Duration
+	for _, due := range actions {
+		var delay time.Duration
+		for _, cause := range due.causes {
+			dueSince[cause] = cmp.Or(r.dueSince[cause], now)
+			delay = max(delay, now.Sub(dueSince[cause]))
+		}
+		if !due.isOptional {
+			maxOverdue = max(maxOverdue, delay-r.StandbyDelay)
+		}
+		if delay >= r.StandbyDelay || due.correctsWaiting {
+			selected = append(selected, due)
+		}
+	}
+	r.dueSince = dueSince
+	r.metrics.overdue.Set(maxOverdue.Seconds())
+	return selected
+}
+
+func (r *Relayer) loadSettings(ctx context.Context, reader contract.Reader) error {
+	if r.planner.settings != nil {
 		return nil
 	}
-	var networkID [32]byte
-	if err := reader.Read(ctx, contract.Verifier, r.Verifier, &networkID, "NETWORK_ID"); err != nil {
+	settings, err := reader.ReadSettings(ctx, r.Verifier)
+	switch expected := r.Oracle.Genesis.NetworkID(); {
+	case err != nil:
 		return err
+	case settings.NetworkID != expected:
+		return fmt.Errorf("%w: its network ID is %s, that of the genesis file is %s", errWrongNetwork, settings.NetworkID, expected)
+	case settings.Version > contract.Version:
+		return fmt.Errorf("%w: its version is %d, expected at most %d", errNewerVerifier, settings.Version, contract.Version)
+	case settings.Version < contract.Version:
+		r.Logger.Warn("the verifier has an earlier version, which a truncation stops for good: deploy a new one, as CHANGELOG.md describes",
+			"version", settings.Version)
 	}
-	if expected := r.Oracle.Genesis.NetworkID(); networkID != expected {
-		return fmt.Errorf("%w: its network ID is %s, that of the genesis file is %s", errWrongNetwork, chain.Hash(networkID), expected)
-	}
-	r.isNetworkChecked = true
+	r.planner.settings = settings
 	return nil
 }
 
-func (r *Relayer) checkBalance(ctx context.Context, node *ethnode.Node, head *types.Header) error {
-	balance, err := node.BalanceAt(ctx, r.Account.Address, head.Number)
+func (r *Relayer) readBalance(ctx context.Context, node *ethnode.Node, head *types.Header) (*big.Int, error) {
+	balance, err := ethnode.RetryRead(ctx, func() (*big.Int, error) { return node.BalanceAt(ctx, r.Account.Address, head.Number) })
 	if err != nil {
-		return err
+		return nil, err
 	}
 	r.metrics.balance.WithLabelValues().Set(convertToEther(balance))
 	if balance.Cmp(r.MinBalance) < 0 {
 		r.logWarning("the balance is low", "account", r.Account.Address, "balance_ether", convertToEther(balance))
 	}
-	return nil
+	return balance, nil
 }
 
 // logWarning logs each message at most once per logInterval.

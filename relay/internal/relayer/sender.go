@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -14,22 +15,41 @@ import (
 	"github.com/pico-markets/oracle/relay/internal/ethnode"
 )
 
-// maxAttempts bounds the remembered transactions of one nonce, which serve only the metrics.
-const maxAttempts = 16
+const (
+	// maxAttempts bounds the remembered transactions of one nonce, which serve only the metrics.
+	maxAttempts = 16
+	// optionalBackoff separates an optional action that has failed or waited from its next attempt.
+	optionalBackoff = 5 * time.Minute
+)
+
+// errUnaffordable means that the balance does not pay for an action, although it may pay for a smaller one.
+var errUnaffordable = errors.New("insufficient funds")
 
 // sender uses only the account's next nonce, so no transaction ever waits behind another.
 type sender struct {
-	options *Options
-	metrics *metrics
+	*environment
+	nonceState
+	optionalRetryAt time.Time
+}
 
+// nonceState is what the sender knows about the transactions with one nonce.
+type nonceState struct {
 	nonce uint64
-	// attempts are the transactions with that nonce that a node may have received.
-	attempts []attempt
-	// heldFees are the highest with which a node is known or suspected to hold a transaction of that nonce, or nil.
-	heldFees *ethnode.Fees
-	// sentAt and sentBlock date the last transaction that a node has accepted. They are zero if the next need not wait.
+	// attempts are the transactions that a node may have received, and waitingAction is that of the last one, or nil.
+	attempts      []attempt
+	waitingAction *action
+	// heldFees, sentAt and sentBlock are those of the last transaction that a node has accepted. They are zero if there is none.
+	heldFees  *ethnode.Fees
 	sentAt    time.Time
 	sentBlock uint64
+	// refusedFees are the last that each node has refused as too low. They raise the offers to that node only.
+	refusedFees map[*ethnode.Node]refusedOffer
+}
+
+type refusedOffer struct {
+	fees ethnode.Fees
+	// raiseAt is the time from which the node gets a higher offer. Until then it gets the market's.
+	raiseAt time.Time
 }
 
 type attempt struct {
@@ -37,119 +57,185 @@ type attempt struct {
 	actionName string
 }
 
-// updateNonce reads the nonce at head, which a reorganization can lower. It reports whether a transaction of s has just succeeded.
-func (s *sender) updateNonce(ctx context.Context, node *ethnode.Node, head *types.Header) (hasSucceeded bool, err error) {
-	nonce, err := node.NonceAt(ctx, s.options.Account.Address, head.Number)
-	if err != nil || nonce == s.nonce {
-		return false, err
-	}
-	if nonce > s.nonce && len(s.attempts) > 0 {
-		hasSucceeded = s.recordResult(ctx, node)
-	}
-	*s = sender{options: s.options, metrics: s.metrics, nonce: nonce}
-	return hasSucceeded, nil
-}
-
-// recordResult counts how the nonce was used. It counts nothing if a receipt cannot be read, which must not stop the relayer.
-func (s *sender) recordResult(ctx context.Context, node *ethnode.Node) (hasSucceeded bool) {
-	for _, sent := range s.attempts {
-		receipt, err := node.TransactionReceipt(ctx, sent.hash)
-		if errors.Is(err, ethereum.NotFound) {
-			continue
-		} else if err != nil {
-			s.options.Logger.Warn("a receipt is unavailable", "hash", sent.hash, "error", err)
-			return false
-		}
-		result := "reverted"
-		if hasSucceeded = receipt.Status == types.ReceiptStatusSuccessful; hasSucceeded {
-			result = "succeeded"
-		}
-		s.metrics.transactions.WithLabelValues(sent.actionName, result).Inc()
-		s.metrics.gasUsed.WithLabelValues(sent.actionName).Add(float64(receipt.GasUsed))
-		s.options.Logger.Info("transaction "+result, "action", sent.actionName, "hash", sent.hash, "gas", receipt.GasUsed)
-		return hasSucceeded
-	}
-	s.metrics.transactions.WithLabelValues(s.attempts[len(s.attempts)-1].actionName, "displaced").Inc()
-	s.options.Logger.Warn("a transaction of another process has used the nonce", "nonce", s.nonce)
-	return false
-}
-
-// send sends due, unless an earlier transaction can still be included. Without a new block, higher fees would not help that one.
-func (s *sender) send(ctx context.Context, node *ethnode.Node, head *types.Header, due *action) error {
-	now := s.options.Oracle.Now()
-	waitTime, hasNewBlock := now.Sub(s.sentAt), head.Number.Uint64() != s.sentBlock
-	if !s.sentAt.IsZero() && waitTime >= 0 && waitTime < s.options.ReplaceAfter {
-		return nil
-	}
-	fees, err := s.chooseFees(ctx, node, head, hasNewBlock)
-	if err != nil {
+// updateNonce reads the nonce at head, which a reorganization can lower.
+func (s *sender) updateNonce(ctx context.Context, node *ethnode.Node, head *types.Header) error {
+	nonce, err := ethnode.RetryRead(ctx, func() (uint64, error) { return node.NonceAt(ctx, s.Account.Address, head.Number) })
+	if err != nil || nonce == s.nonce && s.refusedFees != nil {
 		return err
 	}
-	transaction, err := node.SignCall(ctx, s.options.Account, s.nonce, fees, &s.options.Verifier, due.calldata)
-	if err != nil {
-		return fmt.Errorf("simulate %s: %w", due.name, err)
+	if nonce > s.nonce && len(s.attempts) > 0 {
+		s.recordResult(ctx, node)
 	}
-
-	// After a timeout the node may have the transaction.
-	err = node.SendTransaction(ctx, transaction)
-	if !ethnode.IsUnderpriced(err) {
-		s.attempts = append(s.attempts[max(0, len(s.attempts)+1-maxAttempts):], attempt{transaction.Hash(), due.name})
-	}
-	switch {
-	case err == nil:
-		s.heldFees, s.sentAt, s.sentBlock = &fees, now, head.Number.Uint64()
-		s.metrics.transactions.WithLabelValues(due.name, "sent").Inc()
-		s.options.Logger.Info("transaction sent", "action", due.name, "round", due.round, "nonce", s.nonce, "hash", transaction.Hash())
-		return nil
-	case !ethnode.IsUnderpriced(err):
-		return fmt.Errorf("send %s: %w", due.name, err)
-	case fees.Cap.Cmp(s.options.MaxFee) == 0:
-		return fmt.Errorf("send %s: the fee limit of %s wei cannot replace the transaction with nonce %d: %w", due.name, fees.Cap,
-			s.nonce, err)
-	case s.sentAt.IsZero() || hasNewBlock:
-		// An earlier process, a reorganization or a lost reply has left a transaction with unknown fees. The next step offers more.
-		s.heldFees = &fees
-	default:
-		s.sentAt = now
-	}
+	s.nonceState = nonceState{nonce: nonce, refusedFees: map[*ethnode.Node]refusedOffer{}}
 	return nil
 }
 
-// chooseFees returns the node's suggestion, raised above the held fees if those may have been too low, and limited to MaxFee.
-func (s *sender) chooseFees(ctx context.Context, node *ethnode.Node, head *types.Header, hasNewBlock bool) (ethnode.Fees, error) {
-	fees, err := node.SuggestFees(ctx, head)
+// recordResult counts how the nonce was used. It counts nothing if a receipt cannot be read, which must not stop the relayer.
+func (s *sender) recordResult(ctx context.Context, node *ethnode.Node) {
+	for _, sent := range slices.Backward(s.attempts) {
+		receipt, err := ethnode.RetryRead(ctx, func() (*types.Receipt, error) { return node.TransactionReceipt(ctx, sent.hash) })
+		if errors.Is(err, ethereum.NotFound) {
+			continue
+		} else if err != nil {
+			s.Logger.Warn("a receipt is unavailable", "hash", sent.hash, "error", err)
+			return
+		}
+		result := "reverted"
+		if receipt.Status == types.ReceiptStatusSuccessful {
+			result = "succeeded"
+		} else if s.waitingAction.isOptional {
+			s.optionalRetryAt = s.Oracle.Now().Add(optionalBackoff)
+		}
+		s.metrics.transactions.WithLabelValues(sent.actionName, result).Inc()
+		s.metrics.gasUsed.WithLabelValues(sent.actionName).Add(float64(receipt.GasUsed))
+		s.Logger.Info("transaction "+result, "action", sent.actionName, "hash", sent.hash, "gas", receipt.GasUsed)
+		return
+	}
+	s.metrics.transactions.WithLabelValues(s.waitingAction.name, "displaced").Inc()
+	s.Logger.Warn("a transaction of another process has used the nonce", "nonce", s.nonce)
+}
+
+// sendFirst sends the first of actions that the node accepts, unless an earlier transaction can still be included.
+// It reports whether the node has refused the fees, or has had the earlier transaction for too long.
+func (s *sender) sendFirst(ctx context.Context, at *block, actions []*action) (isSuspect bool, err error) {
+	now, isReplacement := s.Oracle.Now(), s.heldFees != nil
+	if waitTime := now.Sub(s.sentAt); isReplacement && waitTime >= 0 && waitTime < s.ReplaceAfter {
+		return false, nil
+	}
+	if isReplacement && s.waitingAction.isOptional && s.optionalRetryAt.Before(s.sentAt) {
+		s.optionalRetryAt = now.Add(optionalBackoff)
+	}
+	var failures []error
+	for _, due := range actions {
+		if due.isOptional && now.Before(s.optionalRetryAt) {
+			continue
+		}
+		isAccepted, err := s.sendAction(ctx, at, due)
+		_, isOracleError := errors.AsType[oracleError](err)
+		switch {
+		case err == nil:
+			if len(failures) > 0 {
+				s.warn("a more urgent transaction has failed", "error", errors.Join(failures...))
+			}
+			return !isAccepted || isReplacement || len(failures) > 0, nil
+		case due.isOptional:
+			s.optionalRetryAt = now.Add(optionalBackoff)
+			s.warn("an optional transaction has failed, and is postponed", "error", err)
+		case isOracleError || ethnode.IsAnswer(err) || errors.Is(err, errUnaffordable):
+			failures = append(failures, err)
+		default:
+			return false, err
+		}
+	}
+	return false, errors.Join(failures...)
+}
+
+// sendAction returns false without an error if the node has refused the nonce or the fees, which no other action would change.
+func (s *sender) sendAction(ctx context.Context, at *block, due *action) (isAccepted bool, err error) {
+	suggested, err := at.node.SuggestFees(ctx, at.head)
 	if err != nil {
-		return fees, err
+		return false, err
 	}
-	if head.BaseFee.Cmp(s.options.MaxFee) > 0 {
-		return fees, fmt.Errorf("the base fee is %s wei, which exceeds the fee limit of %s", head.BaseFee, s.options.MaxFee)
+	if at.head.BaseFee.Cmp(s.MaxFee) > 0 {
+		return false, fmt.Errorf("the base fee is %s wei, which exceeds the fee limit of %s", at.head.BaseFee, s.MaxFee)
 	}
-	if held := s.heldFees; held != nil && (hasNewBlock || s.sentAt.IsZero()) {
-		fees = ethnode.Fees{Tip: pickMax(fees.Tip, raiseFee(held.Tip)), Cap: pickMax(fees.Cap, raiseFee(held.Cap))}
-	} else if held != nil {
-		fees = *held
+	calldata, err := due.encode(ctx)
+	if err != nil {
+		return false, markOracleError(fmt.Errorf("encode %s: %w", due.name, err))
 	}
-	fees.Cap = pickMin(fees.Cap, s.options.MaxFee)
-	fees.Tip = pickMin(fees.Tip, fees.Cap)
-	return fees, nil
+	call, err := at.node.SimulateCall(ctx, s.Account, &s.Verifier, calldata)
+	if err != nil {
+		return false, fmt.Errorf("simulate %s: %w", due.name, err)
+	}
+	budget := at.balance
+	if due.isOptional {
+		// The rest pays for updates, and for the replacement of this transaction.
+		budget = new(big.Int).Rsh(budget, 1)
+	}
+	affordable := new(big.Int).Div(budget, new(big.Int).SetUint64(max(1, call.GasLimit)))
+	if affordable.Cmp(pickMin(s.MaxFee, new(big.Int).Add(at.head.BaseFee, suggested.Tip))) < 0 {
+		return false, fmt.Errorf("%w: %s needs %d gas, and the balance is %s wei", errUnaffordable, due.name, call.GasLimit, at.balance)
+	}
+	m := market{at.head.BaseFee, suggested.Tip, pickMin(s.MaxFee, affordable)}
+	transaction, err := call.Sign(s.nonce, s.chooseFees(at, due, m))
+	if err != nil {
+		return false, err
+	}
+	return s.submitTransaction(ctx, at, due, m, transaction)
 }
 
-// raiseFee adds a quarter. Nodes require at least a tenth for a replacement.
-func raiseFee(fee *big.Int) *big.Int {
-	raised := new(big.Int).Rsh(fee, 2)
-	return raised.Add(raised, fee).Add(raised, common.Big1)
+// chooseFees returns the market's fees, raised above those of the waiting transaction and those that the node has refused.
+// If the limit allows no raise, it starts again from the market's, which a node accepts once it has dropped that transaction.
+func (s *sender) chooseFees(at *block, due *action, m market) ethnode.Fees {
+	fees, isRaised := m.chooseFirstFees(), true
+	refused, isRefused := s.refusedFees[at.node]
+	switch held := s.heldFees; {
+	case isRefused && !s.Oracle.Now().Before(refused.raiseAt):
+		fees, isRaised = m.raiseFees(refused.fees, tipRaisePercent)
+	case held == nil:
+	case at.head.Number.Uint64() != s.sentBlock:
+		fees, isRaised = m.raiseFees(*held, tipRaisePercent)
+	case (due.correctsWaiting || due.name != s.waitingAction.name) && m.isTipModerate(held.Tip):
+		fees, isRaised = m.raiseFees(*held, minRaisePercent)
+	default:
+		// Without a new block, higher fees would not help. This offer succeeds if the node has lost the transaction.
+		fees, isRaised = *held, held.Cap.Cmp(m.limit) <= 0
+	}
+	if !isRaised {
+		return m.chooseFirstFees()
+	}
+	return fees
 }
 
-func pickMin(a, b *big.Int) *big.Int {
-	if a.Cmp(b) < 0 {
-		return a
+func (s *sender) submitTransaction(ctx context.Context, at *block, due *action, m market, transaction *types.Transaction) (bool, error) {
+	fees := ethnode.Fees{Tip: transaction.GasTipCap(), Cap: transaction.GasFeeCap()}
+	err := at.node.SendTransaction(ctx, transaction)
+	switch refusal := ethnode.ClassifyRefusal(err); refusal {
+	case ethnode.NonceUsed:
+		return false, nil
+	case ethnode.ReplacementUnderpriced, ethnode.FeeTooLow:
+		s.recordRefusal(at.node, m, fees, refusal, err)
+		return false, nil
+	case ethnode.OtherRefusal:
+		delete(s.refusedFees, at.node)
+		return false, fmt.Errorf("send %s: %w", due.name, err)
+	case ethnode.AlreadyKnown:
+		err = nil
 	}
-	return b
+	// After a timeout the node may have the transaction.
+	s.attempts = append(s.attempts[max(0, len(s.attempts)+1-maxAttempts):], attempt{transaction.Hash(), due.name})
+	s.waitingAction = due
+	if err != nil {
+		return false, fmt.Errorf("send %s: %w", due.name, err)
+	}
+	clear(s.refusedFees)
+	s.heldFees, s.sentAt, s.sentBlock = &fees, s.Oracle.Now(), at.head.Number.Uint64()
+	s.metrics.transactions.WithLabelValues(due.name, "sent").Inc()
+	s.Logger.Info("transaction sent", "action", due.name, "round", due.round, "nonce", s.nonce, "hash", transaction.Hash())
+	return true, nil
 }
 
-func pickMax(a, b *big.Int) *big.Int {
-	if a.Cmp(b) > 0 {
-		return a
+// recordRefusal decides the next offer to a node that has refused fees.
+func (s *sender) recordRefusal(node *ethnode.Node, m market, fees ethnode.Fees, refusal ethnode.Refusal, err error) {
+	now := s.Oracle.Now()
+	if held := s.heldFees; refusal == ethnode.ReplacementUnderpriced && held != nil && fees.Tip.Cmp(held.Tip) <= 0 {
+		// The node still holds the waiting transaction, whose fees had no reason or no room to rise.
+		s.sentAt = now
+		delete(s.refusedFees, node)
+		if _, isRaised := m.raiseFees(*held, minRaisePercent); !isRaised {
+			s.warn("the fee limit or the balance allows no replacement of the waiting transaction", "nonce", s.nonce, "fee_cap", held.Cap)
+		}
+		return
 	}
-	return b
+	s.warn("a node has refused a transaction's fees", "node", node.Name, "error", err)
+	if now.Before(s.refusedFees[node].raiseAt) {
+		return
+	}
+	// An earlier process, a reorganization or a lost reply can have left a transaction with any fees. A node that merely
+	// demands far more than it suggests is probably faulty.
+	offer := refusedOffer{fees: fees}
+	if refusal == ethnode.FeeTooLow && !m.isTipModerate(fees.Tip) {
+		offer.raiseAt = now.Add(s.ReplaceAfter)
+	}
+	s.refusedFees[node] = offer
 }

@@ -56,10 +56,7 @@ func (s *source) getLatestRound(ctx context.Context) (*client.Snapshot, error) {
 	if stale, isStale := errors.AsType[*client.StaleError](err); isStale && !errors.Is(err, client.ErrFork) {
 		snapshot = stale.Snapshot
 	}
-	// The verifier has its own record of the rounds that it has accepted.
-	if truncation := s.GetTruncation(); truncation != nil {
-		err = errors.Join(err, s.AcknowledgeTruncation(truncation.Restart))
-	}
+	// A truncation stays unacknowledged, because other readers may share the checkpoint. It stops no latest read.
 	return snapshot, markOracleError(err)
 }
 
