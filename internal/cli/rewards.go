@@ -74,7 +74,7 @@ func newRewardsCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.month, "month", "", "a calendar month in UTC that has ended, such as 2027-01")
 	flags.Var(&options.start, "from", "the first round, or a time")
-	flags.Var(&options.end, "to", "the last round, or an exclusive time (default: the latest round)")
+	flags.Var(&options.end, "to", "the last round, or an exclusive time (default: the one before the latest)")
 	flags.Var(&options.budget, "budget", "the amount to divide; rewards have its decimal places, as in 250000.00")
 	flags.Var(&options.sampleCount, "sample", "how many rounds to score; a shorter range is scored in full")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
@@ -105,6 +105,9 @@ func (o *rewardOptions) prepareRange() error {
 func (o *rewardOptions) computeAccounts(ctx context.Context, oracle *client.Client, progress *progressBar) (*rewardsOutput, error) {
 	defer progress.eraseBar()
 	isFinal, err := o.resolveRounds(ctx, oracle)
+	if o.end.String() == "" {
+		o.to-- // The latest round may yet become the base of a restart.
+	}
 	switch {
 	case err != nil:
 		return nil, err

@@ -17,6 +17,8 @@ import (
 
 func TestRewardsCoverAHandoverAndSkippedRounds(t *testing.T) {
 	f := newReaderFixture(t, time.Now())
+	f.network.AddRounds(1)
+	f.node = f.network.StartNode(t, apitest.NodeOptions{})
 	rows := f.readColumns("rewards --from 1 --budget 100.00", "name", "round_count", "participation", "coverage", "reward")
 	require.Len(t, rows, 8)
 	assert.Contains(t, rows[0], " 4 1.000000 1.000000 ")
@@ -49,8 +51,9 @@ func TestRewardsIncludeRoundsOfFormat1AndRestarts(t *testing.T) {
 	network.IsFormat1 = false
 	network.AddRounds(2)
 	network.AddRestart(6, false)
+	network.AddRounds(1)
 	f := &readerFixture{t, network.StartNode(t, apitest.NodeOptions{}), network.WriteGenesis(t), network}
-	// Round 4 is the base without a certificate, and rounds 6 to 10 follow it.
+	// Round 4 is the base without a certificate, and rounds 6 to 10 follow it. Round 11 is the latest.
 	assert.Equal(t, []string{"8", "8", "8", "8"}, f.readColumns("rewards --from 1", "round_count"))
 }
 
@@ -79,6 +82,7 @@ func TestRewardsRefuseIncompleteData(t *testing.T) {
 		"--from 5 --to 6":       "no sampled round",
 		"--from 5 --to 4":       "--from is 5, expected at most --to",
 		"--from 1 --to 9":       "not published",
+		"--from 1 --to 7":       "the score of round 7 is not final",
 		"--from 1 --sample 0":   "--sample is 0",
 		"--from 1 --budget 1,5": "such as 250000.00",
 		"--json":                "[month from]",
@@ -95,7 +99,7 @@ func BenchmarkRewards(b *testing.B) {
 	for _, pairCount := range []int{400, 4000} {
 		b.Run(fmt.Sprint(pairCount, "_pairs"), func(b *testing.B) {
 			network := apitest.NewNetwork(120, pairCount, time.Now())
-			network.AddRounds(100)
+			network.AddRounds(101)
 			arguments := []string{"rewards", "--from", "1", "--to", "100", "--no-checkpoint", "--genesis", network.WriteGenesis(b),
 				"--url", network.StartNode(b, apitest.NodeOptions{}).URL}
 			for b.Loop() {

@@ -89,6 +89,7 @@ func fetchRound(ctx context.Context, oracle *client.Client, number uint64) (*Rou
 	header := &page[0].Header
 	switch next, err := oracle.GetRounds(ctx, number+1, 1); {
 	case errors.Is(err, client.ErrNotPublished):
+		return nil, fmt.Errorf("the score of round %d is not final until a later round shows that it is no base: %w", number, err)
 	case err != nil:
 		return nil, fmt.Errorf("successor of round %d: %w", number, err)
 	case next[0].Header.PreviousRound == number && next[0].Header.FollowsRestart():

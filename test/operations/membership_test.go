@@ -125,6 +125,7 @@ func TestDelegatedListingFailoverAndKeyRemovalLoseNoRound(t *testing.T) {
 	if n.isOld {
 		rewards += " --trust-expired-checkpoint"
 	}
+	bob.waitForScriptOutput(rewards, "alice") // The last round needs a successor.
 	require.Equal(t, 2, strings.Count(bob.runScript(rewards), "\nalice,"), "one row for each of the member's keys")
 
 	var list schema.ProposalList
