@@ -15,9 +15,18 @@ import (
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
+// signerFiles is the part of a *signer.Session that keeps signer.FileNames.
+type signerFiles interface {
+	ReadFile(name string) ([]byte, error)
+	WriteFile(name string, content []byte) error
+}
+
+// absentFileContent is the signer's copy of a file that the active node lacks. Without it, a later node would upload an outdated file.
+var absentFileContent = []byte("null")
+
 // fetchDecisionFiles replaces the operator's approvals in the home with those at the signer, which the previous active node has
 // written. If the signer has none, as after the move of the key, it gets those of the home.
-func fetchDecisionFiles(session *signer.Session, homeDirectory string) error {
+func fetchDecisionFiles(session signerFiles, homeDirectory string) error {
 	directory := admin.GetDirectory(homeDirectory)
 	for _, name := range signer.FileNames {
 		path := filepath.Join(directory, name)
@@ -25,14 +34,20 @@ func fetchDecisionFiles(session *signer.Session, homeDirectory string) error {
 		if err != nil {
 			return err
 		}
-		switch local, readErr := os.ReadFile(path); {
-		case len(content) > 0 && !bytes.Equal(content, local):
-			err = disk.ReplaceFile(path, content)
-		case len(content) > 0 || errors.Is(readErr, fs.ErrNotExist):
-		case readErr != nil:
+		local, readErr := os.ReadFile(path)
+		if errors.Is(readErr, fs.ErrNotExist) {
+			local, readErr = absentFileContent, nil
+		}
+		switch {
+		case len(content) == 0 && readErr != nil:
 			err = readErr
-		default:
+		case len(content) == 0:
 			err = session.WriteFile(name, local)
+		case bytes.Equal(content, local):
+		case bytes.Equal(content, absentFileContent):
+			err = os.Remove(path)
+		default:
+			err = disk.ReplaceFile(path, content)
 		}
 		if err != nil {
 			return err
