@@ -578,9 +578,18 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SO590](review-source-limits.md#the-rule-for-a-fast-clock) | With a fast clock, converted books refuted a fall although their rate had frozen before it | fixed. No release had it | `TestFastClockLetsNoConvertedBookRefuteAMoveSinceTheLastOrderOfItsRate` (`internal/feed`) |
 | [SO541](source-limits.md#wide-books-on-one-side-of-a-dispersed-market) | Wide books that overlapped on one side of a dispersed market gave narrow bounds, which missed it by 51 bps | fixed | `TestWideBooksThatOverlapOnOneSideOfADispersedMarketGiveWideBounds` (`internal/feed`) |
 | [T1](bugs/T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |
-| [OP700](bugs/OP700-release-changed-without-a-version.md) | Rounds of 0.3.0 failed their audit, and its peers were not refused (OP700 to OP703) | fixed | `TestGenesisSchedule` (`chain`), `make upgrade-from-b6434fc0` |
+| [OP700](bugs/OP700-release-changed-without-a-version.md) | Rounds of 0.3.0 failed their audit, and its peers were not refused (OP700 to OP704) | fixed | `TestGenesisSchedule` (`chain`), `make upgrade-from-b6434fc0` |
 | [RV2](bugs/RV2-request-outlives-its-connection.md) | A history request outlived its connection, and a late response answered the next one (RV8) | fixed | `TestRequestsEndWithTheirConnection`, `TestLateResponseDoesNotAnswerTheNextRequest` (`internal/historysync`) |
 | [RV9](bugs/RV9-reveal-lost-at-a-reconnection.md) | A reveal that a closed connection lost was not sent again (KN30) | fixed | `TestEntryIsSentAgainOnEachNewConnection` (`internal/protocol/replica`) |
 | [RV14](bugs/RV14-checks-that-could-not-fail.md) | Checks that could not fail (RV14 to RV16, SC5), and a timed check beside other tests (RV7) | fixed | See its file |
 | [SO601, CL601, US600](bugs/SO601-restarted-engine-loses-last-bound.md) | After its own restart, the documented engine liquidated a healthy account | fixed | `TestEverySnippetOfTheManualRuns` (`examples`), `sdk/typescript/test/live/readme-engine.test.ts` |
 | [KN12](bugs/KN12-margin-of-format-1.md) | The liquidation rule's margin for format 1 was below a measured error | fixed. An asset that doubles without bounds remains the rule's assumption | `TestNewQuoteConvertsBothFormats` (`examples/liquidator/engine`) |
+| [SO700](bugs/SO700-missing-quote-excludes-right-vendor.md) | A missing quote during discovery gave another asset a firm price | fixed | `TestGroupsOfDiscovery` (`internal/feed`) |
+| [SO701](bugs/SO701-discovery-ignores-a-mapped-symbol.md) | Discovery mapped a pair to a symbol that the operator had declared to be another asset | fixed | `TestSymbolThatTheOperatorMapsToAnotherAssetIsNotDiscovered` (`internal/feed`) |
+| [SO702](bugs/SO702-closed-source-without-pairs.md) | A closed source without `pairs` let a token take a currency pair | fixed | `TestClosedSourceWithoutPairsLeavesEveryPairUnconfirmed` (`internal/feed`) |
+| [SO703](bugs/SO703-unlisted-symbol-stays-in-requests.md) | Discovery left an unlisted symbol in OANDA's requests | fixed | `TestDiscoveryReadsTheListingOfEveryAPI` (`internal/feed`) |
+| [SO704](bugs/SO704-exclusion-misses-former-vendor-names.md) | A policy's `[sources.gate]` did not apply to Gate's other sources | fixed | `TestSharedExclusionAppliesToEverySpellingOfItsVendor` (`internal/feed`) |
+| [SO705](bugs/SO705-renamed-source-loses-exclusions.md) | A renamed source lost its discovered exclusions | fixed | `TestExclusionsOutlastAChangeOfTheSources` (`internal/feed`) |
+| [SO706](bugs/SO706-empty-book-keeps-exclusions.md) | A vendor with an empty book kept the exclusions of a crash | fixed | `TestSourceThatTookNoSideKeepsNoExclusion` (`internal/feed`) |
+| [CL700](bugs/CL700-rewards-depend-on-a-successor.md) | The same range gave different rewards on two honest gateways | fixed | `TestRewardsRefuseIncompleteData` (`internal/cli`) |
+| [OP707](bugs/OP707-revoked-approval-returns.md) | After the loss of a signer's data, a revoked approval returned at a later failover | fixed | `TestFirstSessionOfAnEmptySignerDecidesTheApprovals` (`internal/node`) |

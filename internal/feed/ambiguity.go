@@ -12,8 +12,8 @@ type sourcePair struct {
 	pair        string
 }
 
-// findAmbiguousInputs returns the inputs whose default symbol also spells another market in use, as ARBUSD does for ARB-USD and AR-BUSD,
-// or that symbols maps to another market.
+// findAmbiguousInputs returns the inputs whose default or discovered symbol also spells another market in use,
+// as ARBUSD does for ARB-USD and AR-BUSD, or that symbols maps to another market.
 func (s *settings) findAmbiguousInputs(pairs []string) (isAmbiguous map[sourcePair]bool, warnings []string) {
 	for _, source := range s.sources {
 		pairs = slices.Concat(pairs, source.mapping.listConversionPairs())
@@ -24,7 +24,8 @@ func (s *settings) findAmbiguousInputs(pairs []string) (isAmbiguous map[sourcePa
 		for _, pair := range pairs {
 			found, ok := source.mapping.findRoute(pair)
 			_, isExplicit := source.mapping.explicitRoutes[pair]
-			if markets := marketsBySymbol[found.symbol]; ok && !isExplicit && len(markets) > 1 {
+			isOperatorsEntry := isExplicit && !source.mapping.isDiscovered[pair]
+			if markets := marketsBySymbol[found.symbol]; ok && !isOperatorsEntry && len(markets) > 1 {
 				isAmbiguous[sourcePair{sourceIndex, pair}] = true
 				warnings = append(warnings, fmt.Sprintf("source %q does not price %s, because %q spells %s; list the right pair in symbols",
 					source.name, pair, found.symbol, strings.Join(slices.Sorted(slices.Values(markets)), " and ")))
@@ -53,6 +54,16 @@ func (m *symbolMapping) groupMarkets(pairs []string) map[string][]string {
 		}
 	}
 	return marketsBySymbol
+}
+
+// isMappedToOtherMarket reports whether an entry of symbols states that the symbol of candidate is another market.
+func (m *symbolMapping) isMappedToOtherMarket(candidate route) bool {
+	for _, explicit := range m.explicitRoutes {
+		if explicit.symbol == candidate.symbol && explicit.market != candidate.market && !m.hasLiteralUnit(explicit) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasLiteralUnit reports whether explicit reads a symbol such as 1000SATSUSDT as 1,000 SATS. The pair 1000SATS-USDT agrees with that.

@@ -64,10 +64,11 @@ func Discover(ctx context.Context, config Config, transport http.RoundTripper, p
 	}
 
 	m := &matcher{settings: own, configs: config.Sources, rates: map[string]conversionRate{}}
-	for _, source := range own.sources {
+	for index := range own.sources {
+		entries := previous.findEntries(config.Sources, index)
 		// readSymbolsFile has validated the pairs.
-		wasExcluded, _ := parsePairSet("exclude_pairs", previous[source.name].ExcludePairs)
-		m.wasExcluded = append(m.wasExcluded, wasExcluded)
+		wasExcluded, _ := parsePairSet("exclude_pairs", entries.ExcludePairs)
+		m.wasExcluded, m.previousSymbols = append(m.wasExcluded, wasExcluded), append(m.previousSymbols, entries.Symbols)
 	}
 	if err := m.fetchListings(ctx, transport, pairs); err != nil {
 		return nil, err
@@ -76,7 +77,7 @@ func Discover(ctx context.Context, config Config, transport http.RoundTripper, p
 	updated := discoveredSymbols{}
 	for index, source := range own.sources {
 		discovery.Sources = append(discovery.Sources, ListingStatus{source.name, len(m.listings[index]), m.listings[index] == nil})
-		updated[source.name] = discovery.updateEntries(index, previous[source.name].Symbols, m.wasExcluded[index])
+		updated[source.name] = discovery.updateEntries(index, m.previousSymbols[index], m.wasExcluded[index])
 	}
 	if _, err := config.loadSettings(updated); err != nil {
 		return nil, err

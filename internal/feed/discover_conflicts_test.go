@@ -55,6 +55,12 @@ func TestGroupsOfDiscovery(t *testing.T) {
 			"disagreement! disagreement! disagreement! disagreement!"},
 		"two default symbols outvote a missing quote": {"", []string{"XUSD 0", "XUSD 7", "XUSD 7", "XUSDT 7"},
 			"no_quote default default mapped"},
+		"a missing quote may agree with the outvoted vendor": {"", []string{"XUSD 0", "XUSD 1", "XUSD 7", "XUSD 7"},
+			"no_quote disagreement unconfirmed unconfirmed"},
+		"an entry without a quote excludes nobody": {"symbols.X-USD.symbol = 'XUSD'", []string{"XUSD 0", "XUSD 1", "XUSD 7", "XUSD 7"},
+			"no_quote disagreement unconfirmed unconfirmed"},
+		"two missing quotes may agree with each other": {"", []string{"XUSD 0", "XUSD 0", "XUSD 1", "XUSD 1.1"},
+			"no_quote no_quote disagreement disagreement"},
 		"small gaps do not add up": {"", []string{"XUSD 100", "XUSD 104", "XUSDT 108", "XUSDT 112"},
 			"disagreement! disagreement! disagreement! disagreement!"},
 	} {
@@ -116,4 +122,60 @@ func TestClosedSourceLeavesItsPairsUnconfirmed(t *testing.T) {
 		require.Equal(t, "disagreement! disagreement! disagreement! disagreement!",
 			discoverStates(t, config, vendors, "RON-USD")["RON-USD"])
 	})
+}
+
+func TestClosedSourceWithoutPairsLeavesEveryPairUnconfirmed(t *testing.T) {
+	config := newDiscoveryConfig(t, "schedule = 'fx'")
+	config.Schedules = map[string]feed.ScheduleConfig{"fx": {TimeZone: "UTC", Open: []string{"Mon 00:00-Fri 22:00"}}}
+	synctest.Test(t, func(t *testing.T) {
+		states := discoverStates(t, config, serveMarkets("RONUSD 0.2", "RONUSDT 2", "RONUSDT 2", "RONUSDT 2"), "RON-USD")
+		require.Equal(t, "unconfirmed unconfirmed unconfirmed", states["RON-USD"])
+	})
+}
+
+func TestSourceThatTookNoSideKeepsNoExclusion(t *testing.T) {
+	config := newDiscoveryConfig(t, "")
+	require.Equal(t, "no_quote disagreement! disagreement! disagreement!",
+		discoverStates(t, config, serveMarkets("XUSD 0", "XUSD 1", "XUSD 2", "XUSD 3"), "X-USD")["X-USD"])
+	require.Equal(t, "no_quote default default default",
+		discoverStates(t, config, serveMarkets("XUSD 0", "XUSD 1", "XUSD 1", "XUSD 1"), "X-USD")["X-USD"])
+}
+
+// listQuotedSources returns the names of the sources that a new feed reads for pair.
+func listQuotedSources(t *testing.T, config feed.Config, pair string) (names []string) {
+	f, err := feed.New(config, feed.Options{Period: time.Second})
+	require.NoError(t, err)
+	f.SetPairs([]string{pair})
+	for _, quote := range f.Inspect().Pairs[0].Quotes {
+		names = append(names, quote.Source)
+	}
+	return names
+}
+
+// Sources a and b call the committee's Y by the ticker X.
+func TestSymbolThatTheOperatorMapsToAnotherAssetIsNotDiscovered(t *testing.T) {
+	config, vendors := newDiscoveryConfig(t, ""), serveMarkets("XUSDT 7", "XUSDT 7", "ZUSD 1", "ZUSD 1")
+	require.Equal(t, "mapped mapped unlisted unlisted", discoverStates(t, config, vendors, "X-USD")["X-USD"])
+	for index := range 2 {
+		config.Sources[index].Symbols = map[string]feed.SymbolConfig{"Y-USD": {Symbol: "XUSDT", Market: "Y-USDT", ConvertVia: "USDT-USD"}}
+	}
+	require.Equal(t, []string{"c", "d"}, listQuotedSources(t, config, "X-USD"), "the entries override the earlier discovery")
+	require.Equal(t, "unlisted unlisted unlisted unlisted", discoverStates(t, config, vendors, "X-USD")["X-USD"])
+}
+
+func TestExclusionsOutlastAChangeOfTheSources(t *testing.T) {
+	config := newDiscoveryConfig(t, "symbols.X-USD.symbol = 'XUSD'")
+	discoverStates(t, config, serveMarkets("XUSD 1", "XUSD 1", "XUSD 7", "XUSD 7"), "X-USD")
+	sources := config.Sources
+	renamed := sources[3]
+	renamed.Name, renamed.URL, renamed.Vendor = "d-poll", "http://127.0.0.1/d-poll", "d"
+	sources[3].Vendor = "d"
+	for name, changed := range map[string][]feed.SourceConfig{
+		"a renamed source":          {sources[0], sources[1], sources[2], renamed},
+		"a vendor's second source":  {sources[0], sources[1], sources[2], sources[3], renamed},
+		"a source that was removed": sources[:3],
+	} {
+		config.Sources = changed
+		require.Equal(t, []string{"a", "b"}, listQuotedSources(t, config, "X-USD"), name)
+	}
 }

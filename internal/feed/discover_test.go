@@ -110,7 +110,7 @@ symbols = { "TWO-USD" = { symbol = "1000TWOUSD" }, "BTC-USD" = { symbol = "BTCUS
 		"BTC-USD": "configured disagreement! disagreement! unlisted",
 		"ETH-USD": "unconfirmed unlisted unlisted",
 	}, discoverStates(t, config, vendors, "TWO-USD", "BTC-USD", "ETH-USD"))
-	require.NotContains(t, readSymbolsFile(t, config), `sources."a"`)
+	require.Contains(t, readSymbolsFile(t, config), "[sources.\"a\"]\n\n[sources.\"b\"]", "source a has no entry")
 
 	// An entry that the operator adds later overrides a discovered exclusion.
 	config.Sources[2].Symbols = map[string]feed.SymbolConfig{"TWO-USD": {Symbol: "TWOUSD"}}
@@ -179,6 +179,15 @@ func TestDiscoveryReadsTheListingOfEveryAPI(t *testing.T) {
 	require.ElementsMatch(t, strings.Fields("default default"+strings.Repeat(" mapped", 7)), strings.Fields(states["BTC-USD"]))
 	require.Equal(t, "mapped mapped mapped", states["JPY-USD"])
 	require.ElementsMatch(t, []string{"unlisted!", "unlisted", "unlisted"}, strings.Fields(states["NOK-USD"]))
+
+	// Only OANDA may price the pair, so nothing confirms its inverted symbol, and its default one would fail every poll.
+	require.NoError(t, os.Remove(config.SymbolsFile))
+	for index := range config.Sources {
+		if source := &config.Sources[index]; source.Preset != "oanda" {
+			source.ExcludePairs = append(source.ExcludePairs, "JPY-USD")
+		}
+	}
+	require.Equal(t, "unconfirmed!", discoverStates(t, config, simulator.NewHandler(), "JPY-USD")["JPY-USD"])
 }
 
 // BenchmarkDiscover matches 4,000 pairs with four listings of 3,000 symbols.

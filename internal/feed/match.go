@@ -90,8 +90,9 @@ type matcher struct {
 	configs []SourceConfig
 	// listings is indexed by source, and has nil for a closed one.
 	listings []listing
-	// wasExcluded is indexed by source, and has the exclusions of the previous symbols file.
-	wasExcluded []map[string]bool
+	// wasExcluded and previousSymbols are indexed by source, and have the entries of the previous symbols file.
+	wasExcluded     []map[string]bool
+	previousSymbols []map[string]SymbolConfig
 	// rates caches findRate.
 	rates map[string]conversionRate
 }
@@ -118,7 +119,7 @@ func (m *symbolMapping) listRoutes(pair string, conversions []string) (routes []
 		}
 	}
 	addRoute(invertPair(pair), "", true)
-	return routes
+	return slices.DeleteFunc(routes, m.isMappedToOtherMarket)
 }
 
 // findRate returns the price of pair from the routes that the operator's settings give it without a conversion.
@@ -214,11 +215,21 @@ func (m *matcher) matchSource(sourceIndex int, pair string, conversions []string
 			return best, true
 		}
 	}
-	currencies := m.configs[sourceIndex].getCurrencyVendor()
-	if best.IsExcluded = currencies != nil && currencies.instrumentsPath != ""; best.IsExcluded {
-		best.Detail = "an unlisted symbol would fail every poll"
-	}
+	m.excludeUnlistedRequest(&best, pair)
 	return best, true
+}
+
+// excludeUnlistedRequest excludes pair from a vendor that refuses a poll with an unlisted symbol, if the source would request one.
+func (m *matcher) excludeUnlistedRequest(match *Match, pair string) {
+	currencies := m.configs[match.sourceIndex].getCurrencyVendor()
+	if currencies == nil || currencies.instrumentsPath == "" || match.State.IsUsed() || match.confirmedState == MatchConfigured {
+		return
+	}
+	preferred, ok := m.sources[match.sourceIndex].mapping.findRoute(pair)
+	symbol := cmp.Or(m.previousSymbols[match.sourceIndex][pair].Symbol, preferred.symbol)
+	if _, isListed := m.listings[match.sourceIndex][symbol]; ok && !isListed && !match.IsExcluded {
+		match.IsExcluded, match.Detail = true, "the unlisted symbol "+symbol+" would fail every poll"
+	}
 }
 
 // matchPairs returns the matches of each of pairs.
@@ -243,15 +254,17 @@ func (m *matcher) matchPairs(pairs []string) []PairMatches {
 	flagSharedSymbols(results)
 	for index := range results {
 		results[index].VendorCount = m.compareMatches(results[index].Matches, m.findClosedSource(pairs[index]))
+		for matchIndex := range results[index].Matches {
+			m.excludeUnlistedRequest(&results[index].Matches[matchIndex], pairs[index])
+		}
 	}
 	return results
 }
 
-// findClosedSource returns the name of a closed source whose settings name pair, or "". It may mean another asset than the open ones.
+// findClosedSource returns the name of a closed source that may price pair, or "". It may mean another asset than the open ones.
 func (m *matcher) findClosedSource(pair string) string {
 	for index, source := range m.sources {
-		_, isExplicit := source.mapping.explicitRoutes[pair]
-		if m.listings[index] == nil && source.mapping.allowsPair(pair) && (isExplicit || source.mapping.isIncluded[pair]) {
+		if _, ok := source.mapping.findRoute(pair); ok && m.listings[index] == nil {
 			return source.name
 		}
 	}
@@ -319,7 +332,9 @@ func (m *matcher) selectGroup(groups [][]*Match) []*Match {
 		candidates = slices.DeleteFunc(candidates, func(group []*Match) bool { return !hasConfiguredMatch(group) })
 	case len(groups) > 1:
 		candidates = slices.DeleteFunc(candidates, func(group []*Match) bool {
-			return slices.ContainsFunc(groups, func(other []*Match) bool { return other[0] != group[0] && !m.outvotesGroup(group, other) })
+			return slices.ContainsFunc(groups, func(other []*Match) bool {
+				return other[0] != group[0] && !m.outvotesGroup(listVoters(group), other)
+			})
 		})
 	}
 	if len(candidates) != 1 {
@@ -328,37 +343,60 @@ func (m *matcher) selectGroup(groups [][]*Match) []*Match {
 	return candidates[0]
 }
 
-// outvotesGroup reports whether other has one vendor, and group has two that the operator's settings already read. If those do not
-// read other either, any three vendors suffice. An excluded source has no vote, so that a missing quote ends no earlier conflict.
-func (m *matcher) outvotesGroup(group, other []*Match) bool {
+// outvotesGroup reports whether other has one vendor, and voters have two that the operator's settings already read. If those do not
+// read other either, any three vendors suffice.
+func (m *matcher) outvotesGroup(voters, other []*Match) bool {
 	isMapped := func(match *Match) bool { return match.confirmedState == MatchMapped }
 	listUnmapped := func(matches []*Match) []*Match { return slices.DeleteFunc(slices.Clone(matches), isMapped) }
-	voters := slices.DeleteFunc(slices.Clone(group), func(match *Match) bool { return match.wasExcluded })
 	return m.countVendors(other) == 1 &&
 		(m.countVendors(listUnmapped(voters)) >= 2 || m.countVendors(voters) >= 3 && len(listUnmapped(other)) == 0)
 }
 
-// findMissingVote returns the name of a source without a price that selected would not outvote if it disagreed, or "".
-// An unlisted symbol counts only if the operator has mapped it, or an earlier conflict has excluded it.
-func (m *matcher) findMissingVote(matches []Match, selected []*Match) string {
+func isPreviouslyExcluded(match *Match) bool { return match.wasExcluded }
+
+// listVoters omits the excluded sources, so that a missing quote ends no earlier conflict.
+func listVoters(group []*Match) []*Match {
+	return slices.DeleteFunc(slices.Clone(group), isPreviouslyExcluded)
+}
+
+// listMissingMatches returns the matches without a price. An unlisted symbol counts only if the operator has mapped it,
+// or an earlier conflict has excluded it.
+func listMissingMatches(matches []Match) (missing []*Match) {
 	for index := range matches {
 		match := &matches[index]
-		isConfigured := match.confirmedState == MatchConfigured
-		isMissing := match.State == MatchNoQuote || match.State == MatchUnlisted && (isConfigured || match.wasExcluded && !match.IsExcluded)
-		if isMissing && (isConfigured || !m.outvotesGroup(selected, []*Match{match})) {
-			return match.Source
+		isExpected := match.confirmedState == MatchConfigured || match.wasExcluded && !match.IsExcluded
+		if match.State == MatchNoQuote || match.State == MatchUnlisted && isExpected {
+			missing = append(missing, match)
 		}
 	}
-	return ""
+	return missing
+}
+
+// outvotesMissing reports whether selected would also win if all of missing agreed with each other, and with any other group.
+func (m *matcher) outvotesMissing(selected []*Match, groups [][]*Match, missing []*Match) bool {
+	switch {
+	case len(missing) == 0:
+		return true
+	case hasConfiguredMatch(missing):
+		return false
+	// Then missing took no side in an earlier conflict, and all that did now agree.
+	case len(groups) == 1 && !slices.ContainsFunc(missing, isPreviouslyExcluded):
+		return m.outvotesGroup(selected, missing)
+	}
+	return m.outvotesGroup(listVoters(selected), missing) && !slices.ContainsFunc(groups, func(other []*Match) bool {
+		return other[0] != selected[0] && !m.outvotesGroup(listVoters(selected), slices.Concat(other, missing))
+	})
 }
 
 // compareMatches confirms or flags the priced matches of one pair, and returns the number of vendors that it has confirmed.
 // closedSource is the result of findClosedSource.
 func (m *matcher) compareMatches(matches []Match, closedSource string) int {
-	groups := groupMatches(matches)
+	groups, missing := groupMatches(matches), listMissingMatches(matches)
 	selected := m.selectGroup(groups)
-	missingSource := m.findMissingVote(matches, selected)
-	isConfirmed := m.countVendors(selected) >= 2 && closedSource == "" && missingSource == "" || hasConfiguredMatch(selected)
+	isUndecided := closedSource != "" || selected != nil && !m.outvotesMissing(selected, groups, missing)
+	isConfirmed := m.countVendors(selected) >= 2 && !isUndecided || hasConfiguredMatch(selected)
+	// An exclusion must not leave the pair to two vendors that may mean another asset.
+	canExclude := isConfirmed || selected == nil && closedSource == "" && m.countVendors(missing) < 2
 	for index, group := range groups {
 		// The reference is a vendor of the selected group, or else of another one.
 		reference := groups[(index+1)%len(groups)][0]
@@ -370,12 +408,13 @@ func (m *matcher) compareMatches(matches []Match, closedSource string) int {
 			case selected == nil || group[0] != selected[0]:
 				ratio := (match.bid + match.ask) / (reference.bid + reference.ask)
 				match.flag(MatchDisagreement, fmt.Sprintf("%.4g times the price at %s", ratio, reference.Source))
+				match.IsExcluded = match.IsExcluded && canExclude
 			case isConfirmed:
 				match.State = match.confirmedState
 			case closedSource != "":
 				match.Detail = closedSource + " is closed, and may mean another asset"
-			case missingSource != "":
-				match.Detail = missingSource + " has no price, and may mean another asset"
+			case isUndecided:
+				match.Detail = missing[0].Source + " has no price, and may mean another asset"
 			default:
 				match.Detail = "no second vendor has a price"
 			}

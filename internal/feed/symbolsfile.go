@@ -38,6 +38,23 @@ func readSymbolsFile(path string) (discoveredSymbols, error) {
 	return content.Sources, nil
 }
 
+// findEntries returns those of sources[index]. A source that the file does not name is new or renamed, so it gets the exclusions of
+// its vendor's other sources, and of each source that is no longer configured.
+func (d discoveredSymbols) findEntries(sources []SourceConfig, index int) SourcePolicy {
+	entries, isNamed := d[sources[index].Name]
+	if isNamed {
+		return entries
+	}
+	vendorIndexes := listVendorSources(sources, index)
+	for name, other := range d {
+		otherIndex := slices.IndexFunc(sources, func(source SourceConfig) bool { return source.Name == name })
+		if otherIndex < 0 || slices.Contains(vendorIndexes, otherIndex) {
+			entries.ExcludePairs = append(entries.ExcludePairs, other.ExcludePairs...)
+		}
+	}
+	return entries
+}
+
 // addDiscovered applies entries to the pairs that the operator has not mapped or excluded.
 func (m *symbolMapping) addDiscovered(entries SourcePolicy) error {
 	m.isDiscovered = map[string]bool{}
@@ -68,9 +85,13 @@ func (m *symbolMapping) addDiscovered(entries SourcePolicy) error {
 // formatFile returns the file's text, with one line for each entry so that changes are easy to compare.
 func (d discoveredSymbols) formatFile() []byte {
 	text := []byte(symbolsFileHeader)
+	// findEntries must tell a source without exclusions from a renamed one.
+	hasExclusions := slices.ContainsFunc(slices.Collect(maps.Values(d)), func(entries SourcePolicy) bool {
+		return len(entries.ExcludePairs) > 0
+	})
 	for _, name := range slices.Sorted(maps.Keys(d)) {
 		entries := d[name]
-		if len(entries.ExcludePairs)+len(entries.Symbols) > 0 {
+		if hasExclusions || len(entries.Symbols) > 0 {
 			text = fmt.Appendf(text, "\n[sources.%q]\n", name)
 		}
 		if len(entries.ExcludePairs) > 0 {

@@ -64,13 +64,21 @@ func isHostOfVendor(host, vendor, vendorURL string) bool {
 
 // hasVendorName takes a name in lower case.
 func (c *SourceConfig) hasVendorName(name string) bool {
-	return name == c.Vendor || isHostOfVendor(name, c.Vendor, c.URL) || isHostOfVendor(c.Vendor, name, "")
+	names := []string{name}
+	for currentName, formerName := range formerVendorNames {
+		if name == currentName || name == formerName {
+			names = []string{currentName, formerName}
+		}
+	}
+	return slices.ContainsFunc(names, func(name string) bool {
+		return name == c.Vendor || isHostOfVendor(name, c.Vendor, c.URL) || isHostOfVendor(c.Vendor, name, "")
+	})
 }
 
 // includesVendor also holds if the vendor of other is any domain with the label that is the default of c.
 func (c *SourceConfig) includesVendor(other *SourceConfig) bool {
 	_, label := findDomain(other.Vendor)
-	return c.hasVendorName(other.Vendor) || formerVendorNames[c.Vendor] == other.Vendor || c.hasDefaultVendor && c.Vendor == label
+	return c.hasVendorName(other.Vendor) || c.hasDefaultVendor && c.Vendor == label
 }
 
 // listVendorSources returns the sorted indexes of the sources that share the vote of sources[index], also through a third one.

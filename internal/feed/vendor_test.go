@@ -67,6 +67,8 @@ func TestSharedExclusionAppliesToEverySpellingOfItsVendor(t *testing.T) {
 		{"[sources.exchange]", [][2]string{{"api.exchange.test", "exchange.test"}}, true},
 		{"[sources.exchange]", [][2]string{{proxy, "exchange.test"}, {"api.exchange.test", ""}}, true},
 		{"[sources.s0]\nmax_age = '1m'\n[sources.binance]", [][2]string{{proxy, "binance"}}, true},
+		{"[sources.gate]", [][2]string{{proxy, "gateio"}}, true},
+		{"[sources.huobi]", [][2]string{{proxy, "htx"}}, true},
 		{"[sources.binance]", [][2]string{{proxy, "binance.us"}}, false},
 		{"[sources.'binance.us']", [][2]string{{proxy, "binance"}}, false},
 	} {

@@ -1,11 +1,11 @@
-# OP700 to OP703: the signed format and the peer protocol had changed without a version
+# OP700 to OP704: the signed format and the peer protocol had changed without a version
 
 - **State:** fixed
 - **Found by:** a comparison with release 0.3.0, and separately by an independent tester on real processes (both models)
 - **Test:** `TestGenesisSchedule` (`chain`), `TestStoreOfEveryFormat2ReleaseOpensAndContinues` (`internal/store`), and `make upgrade-from-b6434fc0`
 
 **Symptom.** At periods below 5 s, a round of 0.3.0 that scheduled a change near a boundary failed `oracle audit` (OP700). Validators of 0.3.0 and of the new code accepted each other's handshakes, and then closed connections (OP701),
-never agreed on a restart (OP702), or halted at a committee change (OP703).
+never agreed on a restart (OP702), or halted at a committee change (OP703). A joint upgrade in such a round made every log count as lost (OP704).
 
 **Cause.** The work after 0.3.0 began before that commit was released, so it changed `activation_round` within format 2, and frames and fields within peer protocol 3.
 
