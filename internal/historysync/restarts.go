@@ -12,7 +12,7 @@ import (
 	"github.com/pico-markets/oracle/internal/store"
 )
 
-// One search for the certificates of bases covers the newest maxSearchedBases, and asks up to certificateSourceCount random sources.
+// One search for the certificates of bases covers up to twice maxSearchedBases, and asks up to certificateSourceCount random sources.
 const (
 	maxSearchedBases       = 16
 	certificateSourceCount = 8
@@ -197,9 +197,13 @@ func (a *ancestorSearch) testHeight(ctx context.Context, height uint64) error {
 	return nil
 }
 
-// FetchBaseCertificates asks source for the own certificates of the newest uncertified bases. They may exist nowhere, so it never fails.
+// FetchBaseCertificates asks source for the own certificates of all uncertified bases. They may exist nowhere, so it never fails.
 func (s *Syncer) FetchBaseCertificates(ctx context.Context, source Source) {
-	for _, base := range s.listUncertifiedBases() {
+	s.fetchCertificates(ctx, source, s.store.ListUncertifiedBases())
+}
+
+func (s *Syncer) fetchCertificates(ctx context.Context, source Source, bases []*chain.Header) {
+	for _, base := range bases {
 		round, err := fetchRound(ctx, source, getPosition(base))
 		if err == nil && round.IsCertified() && round.Header.Hash() == base.Hash() &&
 			s.store.PutCertificate(base, &round.Certificate) == nil {
@@ -210,40 +214,23 @@ func (s *Syncer) FetchBaseCertificates(ctx context.Context, source Source) {
 }
 
 func (s *Syncer) searchBaseCertificates(ctx context.Context) error {
-	sources := s.options.ListSources()
+	sources, bases := s.options.ListSources(), s.selectUncertifiedBases()
 	var searches sync.WaitGroup
 	for _, index := range rand.Perm(len(sources))[:min(len(sources), certificateSourceCount)] {
-		searches.Go(func() { s.FetchBaseCertificates(ctx, sources[index]) })
+		searches.Go(func() { s.fetchCertificates(ctx, sources[index], bases) })
 	}
 	searches.Wait()
-	if len(s.listUncertifiedBases()) > 0 {
+	if len(s.store.ListUncertifiedHeights()) > 0 {
 		return chain.ErrUncertified
 	}
 	return nil
 }
 
-// listUncertifiedBases follows the stored incarnations backwards, until a round is unreadable. A handover is a base
-// without a new incarnation after it, so the newest one is read too.
-func (s *Syncer) listUncertifiedBases() (bases []*chain.Header) {
-	if committee, err := s.store.Committee(s.store.LatestHeader().CommitteeHash); err == nil && !committee.PreviousHash.IsZero() {
-		handovers, _ := s.store.ListHandovers(committee.PreviousHash, 1)
-		if len(handovers) > 0 && handovers[0].Certificate.Kind == chain.Restart {
-			bases = append(bases, &handovers[0].Header)
-		}
-	}
-	round := s.store.Latest()
-	for count := 0; round != nil && count < maxSearchedBases; count++ {
-		if !round.IsCertified() {
-			bases = append(bases, &round.Header)
-		}
-		if round.Header.Incarnation == 0 {
-			break
-		}
-		first, err := s.store.RoundAtOrAfter(round.Header.Incarnation)
-		if err != nil || first.Header.Height == firstHeight {
-			break
-		}
-		round, _ = s.store.RoundAtHeight(first.Header.Height - 2)
-	}
-	return bases
+// selectUncertifiedBases returns the newest maxSearchedBases, and as many random older ones. Most bases never get a certificate.
+func (s *Syncer) selectUncertifiedBases() []*chain.Header {
+	bases := s.store.ListUncertifiedBases()
+	slices.Reverse(bases)
+	older := bases[min(len(bases), maxSearchedBases):]
+	rand.Shuffle(len(older), func(i, j int) { older[i], older[j] = older[j], older[i] })
+	return bases[:min(len(bases), 2*maxSearchedBases)]
 }

@@ -1,10 +1,12 @@
 package historysync_test
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/store"
@@ -83,4 +85,30 @@ func TestUncertifiedHandoverIsFollowedAndGetsItsCertificate(t *testing.T) {
 		network.Rounds[base.Header.Round] = handover
 		d.requireRounds(t, network, 1)
 	})
+}
+
+func TestEveryUncertifiedBaseGetsItsCertificate(t *testing.T) {
+	t.Parallel()
+	network, certified := newNetwork(2), map[uint64]*chain.Round{}
+	d := newDestination(t, network, startNode(t, network, 0))
+	// A handover that another one follows shows no restart in the later headers.
+	for firstID := 1; firstID <= 2; firstID++ {
+		handover := network.HandOver(firstID, chaintest.NewPairs(3))
+		base, tip := *handover, network.Tip
+		base.Certificate = network.Restart(base.Header.Round + 1)
+		certified[base.Header.Round], network.Rounds[base.Header.Round], network.Tip = handover, &base, tip
+		network.AddRounds(1)
+	}
+	for range 17 {
+		last := network.Tip.Header.Round
+		certified[last] = network.Rounds[last]
+		network.AddRestart(last+1, false)
+	}
+	_, err := d.followNode(t, startNode(t, network, 0))
+	require.NoError(t, err)
+	require.Len(t, d.store.ListUncertifiedHeights(), len(certified))
+
+	maps.Copy(network.Rounds, certified)
+	d.FetchBaseCertificates(t.Context(), newPeerSource(startNode(t, network, 0)))
+	d.requireRounds(t, network, 1)
 }

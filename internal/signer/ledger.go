@@ -22,8 +22,9 @@ const (
 var errDisk = errors.New("the signer's disk has failed")
 
 type ledgerFile struct {
-	FormatVersion int    `json:"format_version"`
-	Reserved      floors `json:"reserved"`
+	FormatVersion int          `json:"format_version"`
+	Reserved      floors       `json:"reserved"`
+	Endorsements  endorsements `json:"endorsements,omitzero"`
 }
 
 // ledger is the history of this process, and a file with the positions at which any process may have signed. A later process refuses
@@ -33,6 +34,8 @@ type ledger struct {
 	// writeMutex is held during a write, for which signatures at reserved positions do not wait.
 	writeMutex sync.Mutex
 	isClosed   bool
+	// endorsements requires writeMutex.
+	endorsements endorsements
 
 	mutex    sync.Mutex
 	history  history
@@ -57,11 +60,14 @@ func openLedger(dataDirectory string, logger *slog.Logger) (*ledger, error) {
 	case file.FormatVersion != ledgerFormatVersion:
 		return nil, fmt.Errorf("%s: format_version is %d, expected %d", path, file.FormatVersion, ledgerFormatVersion)
 	}
-	return &ledger{path: path, history: history{floors: file.Reserved}, reserved: file.Reserved}, nil
+	return &ledger{path: path, history: history{floors: file.Reserved}, reserved: file.Reserved, endorsements: file.Endorsements}, nil
 }
 
 // admitStatement returns nil once s conflicts with nothing that was signed, and its position is reserved.
 func (l *ledger) admitStatement(s *statement) error {
+	if s.isInEndorsementView() {
+		return l.admitEndorsement(s)
+	}
 	l.mutex.Lock()
 	err := l.history.admit(s)
 	l.mutex.Unlock()
@@ -69,6 +75,32 @@ func (l *ledger) admitStatement(s *statement) error {
 		return err
 	}
 	return l.reserveRound(s.getPosition())
+}
+
+// admitEndorsement returns nil once the file holds s.
+func (l *ledger) admitEndorsement(s *statement) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	admitted, err := l.endorsements.admit(s)
+	if err != nil || slices.Equal(admitted.Newest, l.endorsements.Newest) {
+		return err
+	}
+	if err := l.writeFile(l.getReserved(), admitted); err != nil {
+		return err
+	}
+	l.endorsements = admitted
+	return nil
+}
+
+// writeFile requires writeMutex.
+func (l *ledger) writeFile(reserved floors, endorsed endorsements) error {
+	if l.isClosed {
+		return errUnknownSession
+	}
+	if err := jsonfile.Write(l.path, ledgerFile{ledgerFormatVersion, reserved, endorsed}, 0o600); err != nil {
+		return fmt.Errorf("%w: write the ledger: %w", errDisk, err)
+	}
+	return nil
 }
 
 // reserveRound returns once the file covers at, and the price height of its round.
@@ -79,16 +111,13 @@ func (l *ledger) reserveRound(at position) error {
 	}
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	if l.isClosed {
-		return errUnknownSession
-	}
 	previous := l.getReserved()
 	reserved := previous.add(at)
 	if slices.Equal(reserved, previous) {
 		return nil
 	}
-	if err := jsonfile.Write(l.path, ledgerFile{ledgerFormatVersion, reserved}, 0o600); err != nil {
-		return fmt.Errorf("%w: write the ledger: %w", errDisk, err)
+	if err := l.writeFile(reserved, l.endorsements); err != nil {
+		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

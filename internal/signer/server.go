@@ -195,6 +195,11 @@ func (s *Server) handleSignShare(e *exchange) ([]byte, error) {
 	if err == nil {
 		err = s.admitStatement(message, true)
 	}
+	// An honest node can ask for such an endorsement, and must keep its session. Its peers discard the invalid share.
+	if errors.Is(err, errEndorsed) {
+		s.refusalWarning.Do(func() { s.options.Logger.Warn("refused an endorsement", "error", err) })
+		return make([]byte, len(chain.Share{})), nil
+	}
 	if err != nil {
 		return nil, err
 	}

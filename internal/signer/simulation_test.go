@@ -23,6 +23,7 @@ var (
 type simulatedLedger struct {
 	chain.Signer
 	history        history
+	endorsements   endorsements
 	reserved       floors
 	incarnation    uint64
 	statementCount int
@@ -35,7 +36,9 @@ func (l *simulatedLedger) reserveRound(at position) {
 
 func (l *simulatedLedger) admitMessage(message []byte) {
 	s, err := parseStatement(message)
-	if err == nil {
+	if err == nil && s.isInEndorsementView() {
+		l.endorsements, err = l.endorsements.admit(s)
+	} else if err == nil {
 		l.statementCount++
 		if s.height != chain.RestartHeight {
 			l.incarnation = s.scope.Incarnation

@@ -63,6 +63,9 @@ func (s *Store) extendTip(next tip, rounds []*chain.Round) error {
 	newest := records[len(records)-1]
 	arrived, err := s.recordArrival(&newest.round.Header)
 	if err == nil {
+		err = s.addUncertifiedHeights(records...)
+	}
+	if err == nil {
 		err = s.writeParentLeaves(rounds)
 	}
 	if err == nil {

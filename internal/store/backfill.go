@@ -132,6 +132,9 @@ func (s *Store) storeLinkedRounds(rounds []*chain.Round) error {
 	if err != nil {
 		return err
 	}
+	if err := s.addUncertifiedHeights(records...); err != nil {
+		return err
+	}
 	if err := s.writeParentLeaves(rounds); err != nil {
 		return err
 	}

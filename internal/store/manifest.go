@@ -27,6 +27,8 @@ type manifest struct {
 	EarlyArrival *arrival `json:"early_arrival,omitempty"`
 	// Certificates replace, by header hash, those in the records of restarts' bases. A torn rewrite of a record would lose it.
 	Certificates map[chain.Hash]chain.Certificate `json:"certificates,omitempty"`
+	// UncertifiedHeights are sorted. Each is listed before its round is written, and until that round has its own certificate.
+	UncertifiedHeights []uint64 `json:"uncertified_heights,omitempty"`
 	// ScrubCursor is the index at which an interrupted scrub resumes, or 0.
 	ScrubCursor uint64 `json:"scrub_cursor,omitempty"`
 	// Format1Starts are the sorted indexes of the format 1 records that know no earlier price.

@@ -114,6 +114,9 @@ func (s *Store) saveCertificate(header *chain.Header, certificate *chain.Certifi
 				m.Certificates = maps.Collect(maps.All(m.Certificates))
 				m.Certificates[header.Hash()] = *certificate
 			}
+			if certificate.Kind != chain.Restart {
+				m.removeUncertifiedHeight(header.Height)
+			}
 		})
 	}
 	if err != nil {

@@ -144,6 +144,10 @@ func (p *scrubPass) checkRound(current *tip, index uint64) error {
 	if stored == nil {
 		return ignoreAbsence(err)
 	}
+	// Release 0.3.0 kept no such list, and a lost manifest or copied round files have none.
+	if err := p.addUncertifiedHeights(stored); err != nil {
+		return err
+	}
 	hashes := ListCommitteeHashes(&stored.round.Header)
 	for _, hash := range hashes {
 		if _, isChecked := p.committeeErrors[hash]; !isChecked {

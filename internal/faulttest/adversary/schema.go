@@ -115,7 +115,7 @@ var byteRoles = map[string]role{
 	"committee": committeeRole, "committees": committeeRole, "committee_request": committeeHashRole, "committee_hash": committeeHashRole,
 	"round": publishedRoundRole, "base": publishedRoundRole, "successor": publishedRoundRole, "transcript": transcriptRole,
 	"headers": publishedRoundRole, "next_committee_hash": committeeHashRole, "handover_of": committeeHashRole,
-	"history_window": historyWindowRole, "jump_proof": hashRole, "proposals": hashRole,
+	"history_window": historyWindowRole, "jump_proof": hashRole, "proposals": hashRole, "header_hash": hashRole,
 }
 
 func (f *field) findChoice(name string) *choice {

@@ -57,6 +57,7 @@ func (s *simulation) applyDiskFault(n *node, fault DiskFault, snapshot disk) {
 		n.disk.keepRounds(s.random.IntN(len(n.disk.rounds) + 1))
 	}
 	s.tracef(n, "has disk fault %d", fault)
+	n.hasHadDiskFault = true
 	s.result.DiskFaultCount++
 }
 

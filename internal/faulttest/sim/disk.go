@@ -38,6 +38,16 @@ func (d *disk) RoundAtHeight(height uint64) (*chain.Round, error) {
 	return d.rounds[height/2-1].Round, nil
 }
 
+// ListUncertifiedHeights stands for the list in the store's manifest.
+func (d *disk) ListUncertifiedHeights() (heights []uint64) {
+	for _, published := range d.rounds {
+		if round := published.Round; round != nil && !round.IsCertified() {
+			heights = append(heights, round.Header.Height)
+		}
+	}
+	return heights
+}
+
 func (d *disk) Transcript(round uint64) (*chain.Transcript, error) {
 	for _, published := range d.rounds {
 		if published.Transcript != nil && published.Round.Header.Round == round {

@@ -62,6 +62,8 @@ type node struct {
 	// startCount counts starts and clock steps. highestHorizon is the highest round that the node could sign at one of them.
 	startCount     int
 	highestHorizon uint64
+	// hasHadDiskFault lasts for the whole run.
+	hasHadDiskFault bool
 	// lostRound is the highest stamp at which the node may know that it has lost votes or rounds.
 	lostRound uint64
 	// forgottenRound is the highest stamp at which it may have forgotten votes, and faultyRound that at which it may sign again.

@@ -168,6 +168,29 @@ func (s *simulation) storeCertificate(n *node, certified *chain.CertifiedHeader)
 	n.disk.rounds[certified.Height/2-1].Round = &round
 }
 
+// checkBasesAreCertified requires that a healthy node holds the certificate of each base that may have been served,
+// if the healthy members with intact disks are a quorum, and have stored that base and a later round.
+func (s *simulation) checkBasesAreCertified() {
+	for _, published := range s.result.Rounds[:max(len(s.result.Rounds)-2*s.genesis.WindowSize(), 0)] {
+		header := &published.Round.Header
+		state, isCertified := s.getHeaderState(header), false
+		var weight uint64
+		for _, n := range s.listHealthyNodes(isAnyNode) {
+			stored, err := n.disk.RoundAtHeight(header.Height)
+			if err != nil || stored.Header.Hash() != header.Hash() {
+				continue
+			}
+			isCertified = isCertified || stored.IsCertified()
+			if !n.hasHadDiskFault && !state.isFaulty[n.id] {
+				weight += state.weights[n.id]
+			}
+		}
+		if !isCertified && state.finalHash == header.Hash() && state.isQuorum(weight) {
+			s.failf(InvariantDurability, "round %d can have been served, and no healthy node holds its certificate", header.Round)
+		}
+	}
+}
+
 // selectChain makes the chain that ends at tip that of the result.
 func (s *simulation) selectChain(tip *chain.Header) {
 	rounds := s.result.Rounds

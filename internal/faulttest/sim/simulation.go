@@ -209,6 +209,9 @@ func (s *simulation) runEvents() {
 			s.runNode(n)
 		}
 	}
+	if s.config.Liveness != LivenessNone && s.config.Intercept == nil {
+		s.checkBasesAreCertified()
+	}
 }
 
 func (s *simulation) schedule(at time.Duration, run func()) {

@@ -73,6 +73,15 @@ func (n *diskNode) Committee(hash chain.Hash) (*chain.Committee, error) {
 	return nil, errNotStored
 }
 
+func (n *diskNode) ListUncertifiedHeights() (heights []uint64) {
+	for _, round := range n.rounds {
+		if !round.IsCertified() {
+			heights = append(heights, round.Header.Height)
+		}
+	}
+	return heights
+}
+
 func (n *diskNode) Transcript(uint64) (*chain.Transcript, error) { return nil, errNotStored }
 
 // newStoppedNetwork returns a network without nodes, a second before round 1 is due.
@@ -206,6 +215,15 @@ func (n *diskNetwork) performOutput(id int, output *replica.Output) {
 		node.rounds = append(node.rounds, published.Round)
 		if published.Round.IsCertified() && !slices.Contains(n.certified[header.Round], header.Hash()) {
 			n.certified[header.Round] = append(n.certified[header.Round], header.Hash())
+		}
+	}
+	for _, certified := range output.Certificates {
+		round := *node.rounds[certified.Height/2-1]
+		round.Certificate = certified.Certificate
+		node.rounds = slices.Clone(node.rounds)
+		node.rounds[certified.Height/2-1] = &round
+		if !slices.Contains(n.certified[certified.Round], certified.HeaderHash) {
+			n.certified[certified.Round] = append(n.certified[certified.Round], certified.HeaderHash)
 		}
 	}
 	if output.ResetLog {

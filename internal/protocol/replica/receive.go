@@ -35,7 +35,8 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 	}
 
 	// The newest status of every peer is retained.
-	if status := message.GetStatus(); max(len(status.GetSubscriptions()), len(status.GetUnawaited())) > chain.MaxMembers/8 {
+	if status := message.GetStatus(); max(len(status.GetSubscriptions()), len(status.GetUnawaited())) > chain.MaxMembers/8 ||
+		len(status.GetUncertifiedHeights()) > maxUncertifiedHeightCount {
 		r.reportDrop(wire.DropMalformed)
 		return
 	}
@@ -67,6 +68,8 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 		r.answerBaseRequest(p, body.BaseCertificateRequest)
 	case *wire.Message_BaseCertificate:
 		r.receiveBaseCertificate(p, body.BaseCertificate)
+	case *wire.Message_BaseVotes:
+		r.receiveBaseVotes(p, body.BaseVotes)
 	default:
 		// These messages name a height that the sender has reached.
 		r.observePosition(p, message)

@@ -294,7 +294,7 @@ func TestNodeThatLostAServedRoundIsNotRecoveredByItsUncertifiedBase(t *testing.T
 		class, _ := sim.Classify(message)
 		return from == 0 && message.GetHeight() == 4 &&
 			(class == sim.ClassFinalize || class == sim.ClassFinalization || class == sim.ClassNotarize) ||
-			message.GetPartialQuorum() != nil
+			message.GetPartialQuorum() != nil || message.GetBaseVotes() != nil
 	}
 	require.True(t, n.runUntil(2*period, func() bool { return n.nodes[0].LatestHeight() == 4 }))
 	n.stopNodes(0)

@@ -24,6 +24,8 @@ func (r *Replica) newStatus() *wire.Message {
 		Unawaited:     r.findUnawaitedMembers(),
 		IsAggregator:  r.roles.IsAggregator,
 		Subscriptions: r.roles.Subscriptions,
+
+		UncertifiedHeights: r.listUncertifiedHeights(),
 	}
 	return &wire.Message{Height: r.current.number, Body: &wire.Message_Status{Status: status}}
 }
@@ -38,7 +40,8 @@ func (r *Replica) isRevealLost() bool {
 // that their first round has a tick quorum on time.
 func (r *Replica) announceStatus() {
 	isChanged := r.announced.GetTick() != r.pacer.OwnTick() || r.announced.GetIsPassive() != r.isPassive() ||
-		r.announced.GetIsRevealLost() != r.isRevealLost() || r.hasSigningStatusChanged()
+		r.announced.GetIsRevealLost() != r.isRevealLost() || r.hasSigningStatusChanged() ||
+		!slices.Equal(r.announced.GetUncertifiedHeights(), r.listUncertifiedHeights())
 	self := r.peers.Get(r.key)
 	if !isChanged || self == nil || !self.IsInMesh {
 		return
@@ -207,10 +210,12 @@ func (r *Replica) findState() State {
 	// A departing member may be the only holder of the handover certificate until the new committee has certified a round.
 	case isMemberOf(header.NextCommitteeHash) || isMemberOf(header.CommitteeHash):
 		return StateActive
-	case r.documents.wasMember && !isMemberOf(header.PendingCommitteeHash):
+	case !r.documents.wasMember || isMemberOf(header.PendingCommitteeHash):
+		return StateObserver
+	case r.bases.hasDelivered:
 		return StateRetired
 	default:
-		return StateObserver
+		return StateActive
 	}
 }
 

@@ -47,6 +47,8 @@ type explorer struct {
 	// entryBallots has a ballot of each entry in outcomes.
 	entryBallots map[restart.Claim]*restart.Ballot
 	checked      map[restartStart]bool
+	// disks, if not nil, receives one log for each set of votes.
+	disks map[statements][]*wire.Record
 }
 
 func (e *explorer) listActions() (actions []action) {
@@ -81,6 +83,9 @@ func (e *explorer) exploreMember(frozen int) {
 		visited[[2]statements{m.votes, last.certificates}] = true
 		entry := m.findEntry()
 		e.outcomes[outcome{m.votes, last.certificates, entry.Claim}], e.entryBallots[entry.Claim] = true, entry
+		if e.disks != nil {
+			e.disks[m.votes] = m.disk
+		}
 
 		for _, a := range actions {
 			next := execution{append(slices.Clip(last.actions), a), last.certificates}

@@ -29,6 +29,9 @@ type log struct {
 	promises
 	// ballot is the highest one that this member has voted for in a restart, or in format 1. It may be nil.
 	ballot *wire.BallotProof
+	// baseVotes has the summaries of the newest uncertified bases, and passed the heights that can still get one.
+	baseVotes []*wire.BaseVotes
+	passed    []*wire.PassedHeights
 	// inheritedReservation is the reservedRound of earlier processes.
 	inheritedReservation uint64
 	// records are those of the instance, as far as they are written by the end of this step.
@@ -76,6 +79,10 @@ func (l *log) load(records []*wire.Record) {
 		case *wire.Record_Start:
 		case *wire.Record_Ballot:
 			l.ballot = body.Ballot
+		case *wire.Record_BaseVotes:
+			l.baseVotes = append(l.baseVotes, body.BaseVotes)
+		case *wire.Record_PassedHeights:
+			l.passed = append(l.passed, body.PassedHeights)
 		default:
 			l.records = append(l.records, record)
 		}
@@ -171,6 +178,7 @@ func (s *State) TakeWrites() Writes {
 		if l.ballot != nil {
 			writes.Records = append(writes.Records, l.newBallotRecord())
 		}
+		writes.Records = append(writes.Records, l.listEndorsementRecords()...)
 	}
 	l.preceding, l.unwritten, l.isReplaced, l.isScopeUnwritten, l.isBinding = nil, nil, false, false, false
 	return writes

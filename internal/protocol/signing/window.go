@@ -19,6 +19,7 @@ func (s *State) SetTip(tip chain.Tip, decision *restart.Ballot) (openCount int) 
 	s.self = tip.Committee.FindMember(s.log.publicKey)
 	s.updateStamp()
 	if cmp.Or(cmp.Compare(tip.MinRound(), s.log.stamp), cmp.Compare(tip.Incarnation, s.log.incarnation)) > 0 {
+		s.keepPassedHeights(&tip)
 		s.log.startInstance(&tip)
 		s.dropExpiredPromises()
 	}

@@ -57,6 +57,7 @@ type Message struct {
 	//	*Message_IncarnationProof
 	//	*Message_BaseCertificateRequest
 	//	*Message_BaseCertificate
+	//	*Message_BaseVotes
 	//	*Message_ClockRequest
 	//	*Message_ClockAnswer
 	//	*Message_Proposals
@@ -335,6 +336,15 @@ func (x *Message) GetBaseCertificate() *Certificate {
 	return nil
 }
 
+func (x *Message) GetBaseVotes() *BaseVotes {
+	if x != nil {
+		if x, ok := x.Body.(*Message_BaseVotes); ok {
+			return x.BaseVotes
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetClockRequest() int64 {
 	if x != nil {
 		if x, ok := x.Body.(*Message_ClockRequest); ok {
@@ -497,12 +507,16 @@ type Message_IncarnationProof struct {
 }
 
 type Message_BaseCertificateRequest struct {
-	// The hash of a restart's base, whose own certificate the sender lacks.
+	// The hash of a restart's base, whose own certificate the sender lacks. The answer is that certificate, or else base_votes.
 	BaseCertificateRequest []byte `protobuf:"bytes,30,opt,name=base_certificate_request,json=baseCertificateRequest,proto3,oneof"`
 }
 
 type Message_BaseCertificate struct {
 	BaseCertificate *Certificate `protobuf:"bytes,31,opt,name=base_certificate,json=baseCertificate,proto3,oneof"`
+}
+
+type Message_BaseVotes struct {
+	BaseVotes *BaseVotes `protobuf:"bytes,32,opt,name=base_votes,json=baseVotes,proto3,oneof"`
 }
 
 type Message_ClockRequest struct {
@@ -582,6 +596,8 @@ func (*Message_BaseCertificateRequest) isMessage_Body() {}
 
 func (*Message_BaseCertificate) isMessage_Body() {}
 
+func (*Message_BaseVotes) isMessage_Body() {}
+
 func (*Message_ClockRequest) isMessage_Body() {}
 
 func (*Message_ClockAnswer) isMessage_Body() {}
@@ -613,9 +629,11 @@ type Status struct {
 	// The sender ticks by a clock that is this far behind wall_time_ms.
 	PacingDelayMs uint32 `protobuf:"varint,14,opt,name=pacing_delay_ms,json=pacingDelayMs,proto3" json:"pacing_delay_ms,omitempty"`
 	// A bitmap of the members whose commits the sender does not await, or empty.
-	Unawaited     []byte `protobuf:"bytes,20,opt,name=unawaited,proto3" json:"unawaited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unawaited []byte `protobuf:"bytes,20,opt,name=unawaited,proto3" json:"unawaited,omitempty"`
+	// The heights of the newest rounds of former committees whose own certificates the sender lacks.
+	UncertifiedHeights []uint64 `protobuf:"varint,21,rep,packed,name=uncertified_heights,json=uncertifiedHeights,proto3" json:"uncertified_heights,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -714,6 +732,13 @@ func (x *Status) GetPacingDelayMs() uint32 {
 func (x *Status) GetUnawaited() []byte {
 	if x != nil {
 		return x.Unawaited
+	}
+	return nil
+}
+
+func (x *Status) GetUncertifiedHeights() []uint64 {
+	if x != nil {
+		return x.UncertifiedHeights
 	}
 	return nil
 }
@@ -2166,6 +2191,8 @@ type Record struct {
 	//	*Record_Vote
 	//	*Record_Certificate
 	//	*Record_Ballot
+	//	*Record_BaseVotes
+	//	*Record_PassedHeights
 	Body isRecord_Body `protobuf_oneof:"body"`
 	// Only on disk: the entries of frozen, in the form of package revealset. frozen then has none.
 	PackedEntries []byte `protobuf:"bytes,9,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
@@ -2280,6 +2307,24 @@ func (x *Record) GetBallot() *BallotProof {
 	return nil
 }
 
+func (x *Record) GetBaseVotes() *BaseVotes {
+	if x != nil {
+		if x, ok := x.Body.(*Record_BaseVotes); ok {
+			return x.BaseVotes
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetPassedHeights() *PassedHeights {
+	if x != nil {
+		if x, ok := x.Body.(*Record_PassedHeights); ok {
+			return x.PassedHeights
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetPackedEntries() []byte {
 	if x != nil {
 		return x.PackedEntries
@@ -2323,6 +2368,15 @@ type Record_Ballot struct {
 	Ballot *BallotProof `protobuf:"bytes,8,opt,name=ballot,proto3,oneof"`
 }
 
+type Record_BaseVotes struct {
+	// These two outlast the instance of the other records.
+	BaseVotes *BaseVotes `protobuf:"bytes,10,opt,name=base_votes,json=baseVotes,proto3,oneof"`
+}
+
+type Record_PassedHeights struct {
+	PassedHeights *PassedHeights `protobuf:"bytes,11,opt,name=passed_heights,json=passedHeights,proto3,oneof"`
+}
+
 func (*Record_Start) isRecord_Body() {}
 
 func (*Record_OwnCommit) isRecord_Body() {}
@@ -2336,6 +2390,170 @@ func (*Record_Vote) isRecord_Body() {}
 func (*Record_Certificate) isRecord_Body() {}
 
 func (*Record_Ballot) isRecord_Body() {}
+
+func (*Record_BaseVotes) isRecord_Body() {}
+
+func (*Record_PassedHeights) isRecord_Body() {}
+
+// BaseVotes is what a member's intact log held at the height of an uncertified base.
+type BaseVotes struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	HeaderHash []byte                 `protobuf:"bytes,1,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	// The ballot level of each own vote that counts toward the base's own certificate.
+	Levels []uint32 `protobuf:"varint,2,rep,packed,name=levels,proto3" json:"levels,omitempty"`
+	// The lowest level above every own finalize vote for another block of that height. Only in the log.
+	MinLevel uint32 `protobuf:"varint,3,opt,name=min_level,json=minLevel,proto3" json:"min_level,omitempty"`
+	// The chain.Share of the endorsement, or empty. Only in a message.
+	Share         []byte `protobuf:"bytes,4,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BaseVotes) Reset() {
+	*x = BaseVotes{}
+	mi := &file_wire_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BaseVotes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BaseVotes) ProtoMessage() {}
+
+func (x *BaseVotes) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BaseVotes.ProtoReflect.Descriptor instead.
+func (*BaseVotes) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BaseVotes) GetHeaderHash() []byte {
+	if x != nil {
+		return x.HeaderHash
+	}
+	return nil
+}
+
+func (x *BaseVotes) GetLevels() []uint32 {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
+}
+
+func (x *BaseVotes) GetMinLevel() uint32 {
+	if x != nil {
+		return x.MinLevel
+	}
+	return 0
+}
+
+func (x *BaseVotes) GetShare() []byte {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+// PassedHeights are price heights, ordered by incarnation and height, at which the member casts no further vote and has endorsed nothing.
+type PassedHeights struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	FirstIncarnation uint64                 `protobuf:"varint,1,opt,name=first_incarnation,json=firstIncarnation,proto3" json:"first_incarnation,omitempty"`
+	FirstHeight      uint64                 `protobuf:"varint,2,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	// The end is excluded.
+	EndIncarnation uint64 `protobuf:"varint,3,opt,name=end_incarnation,json=endIncarnation,proto3" json:"end_incarnation,omitempty"`
+	EndHeight      uint64 `protobuf:"varint,4,opt,name=end_height,json=endHeight,proto3" json:"end_height,omitempty"`
+	// All own votes of the range. They belong to its first height.
+	Votes []*Vote `protobuf:"bytes,5,rep,name=votes,proto3" json:"votes,omitempty"`
+	// The member lacked some of those rounds, so an uncertified base can appear later. Only such a range is logged.
+	HasGap        bool `protobuf:"varint,6,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassedHeights) Reset() {
+	*x = PassedHeights{}
+	mi := &file_wire_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassedHeights) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassedHeights) ProtoMessage() {}
+
+func (x *PassedHeights) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassedHeights.ProtoReflect.Descriptor instead.
+func (*PassedHeights) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PassedHeights) GetFirstIncarnation() uint64 {
+	if x != nil {
+		return x.FirstIncarnation
+	}
+	return 0
+}
+
+func (x *PassedHeights) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *PassedHeights) GetEndIncarnation() uint64 {
+	if x != nil {
+		return x.EndIncarnation
+	}
+	return 0
+}
+
+func (x *PassedHeights) GetEndHeight() uint64 {
+	if x != nil {
+		return x.EndHeight
+	}
+	return 0
+}
+
+func (x *PassedHeights) GetVotes() []*Vote {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+func (x *PassedHeights) GetHasGap() bool {
+	if x != nil {
+		return x.HasGap
+	}
+	return false
+}
 
 type LogStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2365,7 +2583,7 @@ type LogStart struct {
 
 func (x *LogStart) Reset() {
 	*x = LogStart{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2595,7 @@ func (x *LogStart) String() string {
 func (*LogStart) ProtoMessage() {}
 
 func (x *LogStart) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2608,7 @@ func (x *LogStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStart.ProtoReflect.Descriptor instead.
 func (*LogStart) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogStart) GetLostBelowHeight() uint64 {
@@ -2481,7 +2699,7 @@ type OwnCommit struct {
 
 func (x *OwnCommit) Reset() {
 	*x = OwnCommit{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2711,7 @@ func (x *OwnCommit) String() string {
 func (*OwnCommit) ProtoMessage() {}
 
 func (x *OwnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2724,7 @@ func (x *OwnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnCommit.ProtoReflect.Descriptor instead.
 func (*OwnCommit) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OwnCommit) GetCommit() []byte {
@@ -2528,7 +2746,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0eoracle.wire.v2\"\xa6\r\n" +
+	"wire.proto\x12\x0eoracle.wire.v2\"\xe2\r\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\vincarnation\x18\x18 \x01(\x04R\vincarnation\x120\n" +
@@ -2558,7 +2776,9 @@ const file_wire_proto_rawDesc = "" +
 	"\x13incarnation_request\x18\x1c \x01(\fH\x00R\x12incarnationRequest\x12J\n" +
 	"\x11incarnation_proof\x18\x1d \x01(\v2\x1b.oracle.wire.v2.BallotProofH\x00R\x10incarnationProof\x12:\n" +
 	"\x18base_certificate_request\x18\x1e \x01(\fH\x00R\x16baseCertificateRequest\x12H\n" +
-	"\x10base_certificate\x18\x1f \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\x0fbaseCertificate\x12%\n" +
+	"\x10base_certificate\x18\x1f \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\x0fbaseCertificate\x12:\n" +
+	"\n" +
+	"base_votes\x18  \x01(\v2\x19.oracle.wire.v2.BaseVotesH\x00R\tbaseVotes\x12%\n" +
 	"\rclock_request\x182 \x01(\x03H\x00R\fclockRequest\x12@\n" +
 	"\fclock_answer\x183 \x01(\v2\x1b.oracle.wire.v2.ClockAnswerH\x00R\vclockAnswer\x12\x1e\n" +
 	"\tproposals\x18< \x01(\fH\x00R\tproposals\x12\x18\n" +
@@ -2566,7 +2786,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x12late_votes_request\x18F \x01(\bH\x00R\x10lateVotesRequest\x12I\n" +
 	"\x11late_votes_answer\x18G \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\x0flateVotesAnswerB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
-	"J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xfc\x02\n" +
+	"J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xad\x03\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\x04R\x04tick\x12\x1d\n" +
 	"\n" +
@@ -2579,7 +2799,8 @@ const file_wire_proto_rawDesc = "" +
 	"\asigning\x18\t \x01(\v2\x1d.oracle.wire.v2.SigningStatusR\asigning\x12$\n" +
 	"\x0eis_reveal_lost\x18\x10 \x01(\bR\fisRevealLost\x12&\n" +
 	"\x0fpacing_delay_ms\x18\x0e \x01(\rR\rpacingDelayMs\x12\x1c\n" +
-	"\tunawaited\x18\x14 \x01(\fR\tunawaitedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\x0f\x10\x10\"W\n" +
+	"\tunawaited\x18\x14 \x01(\fR\tunawaited\x12/\n" +
+	"\x13uncertified_heights\x18\x15 \x03(\x04R\x12uncertifiedHeightsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\x0f\x10\x10\"W\n" +
 	"\vClockAnswer\x12&\n" +
 	"\x0frequest_time_ms\x18\x01 \x01(\x03R\rrequestTimeMs\x12 \n" +
 	"\fwall_time_ms\x18\x02 \x01(\x03R\n" +
@@ -2702,7 +2923,7 @@ const file_wire_proto_rawDesc = "" +
 	"\tsuccessor\x18\x04 \x01(\fR\tsuccessor\x12\x1e\n" +
 	"\n" +
 	"transcript\x18\x05 \x01(\fR\n" +
-	"transcript\"\xc1\x03\n" +
+	"transcript\"\xc5\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x18.oracle.wire.v2.LogStartH\x00R\x05start\x12:\n" +
@@ -2712,9 +2933,27 @@ const file_wire_proto_rawDesc = "" +
 	"\x05block\x18\x05 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\x05block\x12*\n" +
 	"\x04vote\x18\x06 \x01(\v2\x14.oracle.wire.v2.VoteH\x00R\x04vote\x12?\n" +
 	"\vcertificate\x18\a \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\vcertificate\x125\n" +
-	"\x06ballot\x18\b \x01(\v2\x1b.oracle.wire.v2.BallotProofH\x00R\x06ballot\x12%\n" +
+	"\x06ballot\x18\b \x01(\v2\x1b.oracle.wire.v2.BallotProofH\x00R\x06ballot\x12:\n" +
+	"\n" +
+	"base_votes\x18\n" +
+	" \x01(\v2\x19.oracle.wire.v2.BaseVotesH\x00R\tbaseVotes\x12F\n" +
+	"\x0epassed_heights\x18\v \x01(\v2\x1d.oracle.wire.v2.PassedHeightsH\x00R\rpassedHeights\x12%\n" +
 	"\x0epacked_entries\x18\t \x01(\fR\rpackedEntriesB\x06\n" +
-	"\x04body\"\xbc\x03\n" +
+	"\x04body\"w\n" +
+	"\tBaseVotes\x12\x1f\n" +
+	"\vheader_hash\x18\x01 \x01(\fR\n" +
+	"headerHash\x12\x16\n" +
+	"\x06levels\x18\x02 \x03(\rR\x06levels\x12\x1b\n" +
+	"\tmin_level\x18\x03 \x01(\rR\bminLevel\x12\x14\n" +
+	"\x05share\x18\x04 \x01(\fR\x05share\"\xec\x01\n" +
+	"\rPassedHeights\x12+\n" +
+	"\x11first_incarnation\x18\x01 \x01(\x04R\x10firstIncarnation\x12!\n" +
+	"\ffirst_height\x18\x02 \x01(\x04R\vfirstHeight\x12'\n" +
+	"\x0fend_incarnation\x18\x03 \x01(\x04R\x0eendIncarnation\x12\x1d\n" +
+	"\n" +
+	"end_height\x18\x04 \x01(\x04R\tendHeight\x12*\n" +
+	"\x05votes\x18\x05 \x03(\v2\x14.oracle.wire.v2.VoteR\x05votes\x12\x17\n" +
+	"\ahas_gap\x18\x06 \x01(\bR\x06hasGap\"\xbc\x03\n" +
 	"\bLogStart\x12*\n" +
 	"\x11lost_below_height\x18\x01 \x01(\x04R\x0flostBelowHeight\x12\x1d\n" +
 	"\n" +
@@ -2746,7 +2985,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_wire_proto_goTypes = []any{
 	(*Message)(nil),         // 0: oracle.wire.v2.Message
 	(*Status)(nil),          // 1: oracle.wire.v2.Status
@@ -2768,8 +3007,10 @@ var file_wire_proto_goTypes = []any{
 	(*BallotRequest)(nil),   // 17: oracle.wire.v2.BallotRequest
 	(*BallotProof)(nil),     // 18: oracle.wire.v2.BallotProof
 	(*Record)(nil),          // 19: oracle.wire.v2.Record
-	(*LogStart)(nil),        // 20: oracle.wire.v2.LogStart
-	(*OwnCommit)(nil),       // 21: oracle.wire.v2.OwnCommit
+	(*BaseVotes)(nil),       // 20: oracle.wire.v2.BaseVotes
+	(*PassedHeights)(nil),   // 21: oracle.wire.v2.PassedHeights
+	(*LogStart)(nil),        // 22: oracle.wire.v2.LogStart
+	(*OwnCommit)(nil),       // 23: oracle.wire.v2.OwnCommit
 }
 var file_wire_proto_depIdxs = []int32{
 	1,  // 0: oracle.wire.v2.Message.status:type_name -> oracle.wire.v2.Status
@@ -2788,33 +3029,37 @@ var file_wire_proto_depIdxs = []int32{
 	14, // 13: oracle.wire.v2.Message.restart:type_name -> oracle.wire.v2.RestartMessage
 	18, // 14: oracle.wire.v2.Message.incarnation_proof:type_name -> oracle.wire.v2.BallotProof
 	8,  // 15: oracle.wire.v2.Message.base_certificate:type_name -> oracle.wire.v2.Certificate
-	2,  // 16: oracle.wire.v2.Message.clock_answer:type_name -> oracle.wire.v2.ClockAnswer
-	8,  // 17: oracle.wire.v2.Message.late_votes_answer:type_name -> oracle.wire.v2.Certificate
-	3,  // 18: oracle.wire.v2.Status.signing:type_name -> oracle.wire.v2.SigningStatus
-	4,  // 19: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
-	12, // 20: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
-	15, // 21: oracle.wire.v2.RestartMessage.entry:type_name -> oracle.wire.v2.Ballot
-	7,  // 22: oracle.wire.v2.RestartMessage.vote:type_name -> oracle.wire.v2.Vote
-	8,  // 23: oracle.wire.v2.RestartMessage.certificate:type_name -> oracle.wire.v2.Certificate
-	16, // 24: oracle.wire.v2.RestartMessage.proposal:type_name -> oracle.wire.v2.RestartProposal
-	17, // 25: oracle.wire.v2.RestartMessage.ballot_request:type_name -> oracle.wire.v2.BallotRequest
-	18, // 26: oracle.wire.v2.RestartMessage.ballot_proof:type_name -> oracle.wire.v2.BallotProof
-	15, // 27: oracle.wire.v2.RestartProposal.ballot:type_name -> oracle.wire.v2.Ballot
-	15, // 28: oracle.wire.v2.BallotProof.ballot:type_name -> oracle.wire.v2.Ballot
-	8,  // 29: oracle.wire.v2.BallotProof.certificate:type_name -> oracle.wire.v2.Certificate
-	20, // 30: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
-	21, // 31: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
-	4,  // 32: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
-	4,  // 33: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
-	7,  // 34: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
-	8,  // 35: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
-	18, // 36: oracle.wire.v2.Record.ballot:type_name -> oracle.wire.v2.BallotProof
-	18, // 37: oracle.wire.v2.LogStart.restart_decision:type_name -> oracle.wire.v2.BallotProof
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	20, // 16: oracle.wire.v2.Message.base_votes:type_name -> oracle.wire.v2.BaseVotes
+	2,  // 17: oracle.wire.v2.Message.clock_answer:type_name -> oracle.wire.v2.ClockAnswer
+	8,  // 18: oracle.wire.v2.Message.late_votes_answer:type_name -> oracle.wire.v2.Certificate
+	3,  // 19: oracle.wire.v2.Status.signing:type_name -> oracle.wire.v2.SigningStatus
+	4,  // 20: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
+	12, // 21: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
+	15, // 22: oracle.wire.v2.RestartMessage.entry:type_name -> oracle.wire.v2.Ballot
+	7,  // 23: oracle.wire.v2.RestartMessage.vote:type_name -> oracle.wire.v2.Vote
+	8,  // 24: oracle.wire.v2.RestartMessage.certificate:type_name -> oracle.wire.v2.Certificate
+	16, // 25: oracle.wire.v2.RestartMessage.proposal:type_name -> oracle.wire.v2.RestartProposal
+	17, // 26: oracle.wire.v2.RestartMessage.ballot_request:type_name -> oracle.wire.v2.BallotRequest
+	18, // 27: oracle.wire.v2.RestartMessage.ballot_proof:type_name -> oracle.wire.v2.BallotProof
+	15, // 28: oracle.wire.v2.RestartProposal.ballot:type_name -> oracle.wire.v2.Ballot
+	15, // 29: oracle.wire.v2.BallotProof.ballot:type_name -> oracle.wire.v2.Ballot
+	8,  // 30: oracle.wire.v2.BallotProof.certificate:type_name -> oracle.wire.v2.Certificate
+	22, // 31: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
+	23, // 32: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
+	4,  // 33: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
+	4,  // 34: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
+	7,  // 35: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
+	8,  // 36: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
+	18, // 37: oracle.wire.v2.Record.ballot:type_name -> oracle.wire.v2.BallotProof
+	20, // 38: oracle.wire.v2.Record.base_votes:type_name -> oracle.wire.v2.BaseVotes
+	21, // 39: oracle.wire.v2.Record.passed_heights:type_name -> oracle.wire.v2.PassedHeights
+	7,  // 40: oracle.wire.v2.PassedHeights.votes:type_name -> oracle.wire.v2.Vote
+	18, // 41: oracle.wire.v2.LogStart.restart_decision:type_name -> oracle.wire.v2.BallotProof
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -2847,6 +3092,7 @@ func file_wire_proto_init() {
 		(*Message_IncarnationProof)(nil),
 		(*Message_BaseCertificateRequest)(nil),
 		(*Message_BaseCertificate)(nil),
+		(*Message_BaseVotes)(nil),
 		(*Message_ClockRequest)(nil),
 		(*Message_ClockAnswer)(nil),
 		(*Message_Proposals)(nil),
@@ -2877,6 +3123,8 @@ func file_wire_proto_init() {
 		(*Record_Vote)(nil),
 		(*Record_Certificate)(nil),
 		(*Record_Ballot)(nil),
+		(*Record_BaseVotes)(nil),
+		(*Record_PassedHeights)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2884,7 +3132,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
