@@ -104,6 +104,7 @@ type PeerConfig struct {
 	Listen            string   `toml:"listen" comment:"Accepts the other validators, over mutual TLS. All must be able to reach it."`
 	AdvertisedAddress string   `toml:"advertised_address" comment:"The host:port that the others dial. To move, change it and restart."`
 	Seeds             []string `toml:"seeds" comment:"member.json files of members, for an empty node once the genesis members are gone."`
+	Gateways          []string `toml:"gateways,omitempty" comment:"API URLs of gateways to ask for later rounds before a restart."`
 }
 
 // GatewayConfig names the nodes that a gateway follows.
@@ -299,7 +300,7 @@ func (c *Config) validateValidator() error {
 	if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		err = fmt.Errorf("peer.advertised_address is %q, expected a host that other validators can dial", c.Peer.AdvertisedAddress)
 	}
-	return cmp.Or(err, c.Signer.validate(), c.Feed.Validate())
+	return cmp.Or(err, validateURLs("peer.gateways", c.Peer.Gateways), c.Signer.validate(), c.Feed.Validate())
 }
 
 func (c *Config) validateGateway() error {
@@ -315,9 +316,13 @@ func (c *Config) validateGateway() error {
 	if len(c.Gateway.Upstreams) == 0 {
 		return errors.New("gateway.upstreams is empty, expected at least one API URL")
 	}
-	for index, upstream := range c.Gateway.Upstreams {
+	return validateURLs("gateway.upstreams", c.Gateway.Upstreams)
+}
+
+func validateURLs(key string, urls []string) error {
+	for index, upstream := range urls {
 		if parsed, err := url.Parse(upstream); err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
-			return fmt.Errorf("gateway.upstreams[%d] is %.200q, expected an http or https URL", index, apiclient.RedactURL(upstream))
+			return fmt.Errorf("%s[%d] is %.200q, expected an http or https URL", key, index, apiclient.RedactURL(upstream))
 		}
 	}
 	return nil

@@ -124,6 +124,8 @@ func (d *driver) applyInputs(inputs []input) {
 			d.logger.Warn("the operator accepts the loss of later rounds", "latest_round", d.store.LatestHeader().Round,
 				"committee", in.committeeHash)
 			d.machine.AcceptDataLoss(in.committeeHash)
+		case inputGatewayAnswer:
+			d.machine.ReceiveGatewayAnswer(now, in.gatewayAnswer)
 		case inputStatusRequest:
 			d.status.addRequest(in.statusResponse)
 		}
@@ -159,6 +161,7 @@ func (d *driver) performOutput(output *replica.Output) error {
 	d.status.refresh(d.machine)
 	d.storeEvidence(output)
 	d.storeForks(output.Forks)
+	d.performDiscovery(output)
 	for _, job := range output.SyncJobs {
 		if !d.syncJobs.putJob(job) {
 			d.metrics.countDrop(wire.DropRateLimited)

@@ -23,6 +23,7 @@ import (
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/market"
 	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store/wal"
@@ -262,6 +263,8 @@ func mustMarshal(t testing.TB, message proto.Message) []byte {
 	require.NoError(t, err)
 	return data
 }
+
+func (*scriptedMachine) ReceiveGatewayAnswer(replica.Instant, *blocksync.GatewayAnswer) {}
 
 func (m *scriptedMachine) AcceptDataLoss(committeeHash chain.Hash) {
 	m.update(func() { m.acceptances = append(m.acceptances, committeeHash) })

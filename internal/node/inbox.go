@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -26,6 +27,7 @@ const (
 	inputMessage
 	inputApprovals
 	inputDataLossAcceptance
+	inputGatewayAnswer
 	inputStatusRequest
 )
 
@@ -37,6 +39,7 @@ type input struct {
 	message        *wire.Message
 	approvals      []*chain.Committee
 	committeeHash  chain.Hash
+	gatewayAnswer  *blocksync.GatewayAnswer
 	statusResponse chan<- replica.Status
 }
 

@@ -63,6 +63,9 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 	}
 	config.Checkpoint.Height, config.Checkpoint.IsSupersededBy = d.root.Checkpoint.Header.Height, d.root.IsSupersededBy
 	d.isLogUnreadable = recovery.IsUnreadable
+	if err := d.configureDiscovery(h, &config); err != nil {
+		return err
+	}
 	if d.machine, err = d.options.NewMachine(config, d.readClocks()); err != nil {
 		return err
 	}

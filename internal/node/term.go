@@ -29,6 +29,7 @@ type term struct {
 	// hasServedLatest is the canServeLatest of the previous term.
 	hasServedLatest bool
 
+	discovery discovery
 	monitor   *peerMonitor
 	forks     *forkSearcher
 	admin     *admin.Server
@@ -44,7 +45,7 @@ type term struct {
 func (d *driver) initializeTerm() {
 	d.origin, d.inbox, d.syncJobs = time.Now(), newInbox(), newSyncQueue()
 	d.syncer = historysync.New(historysync.Options{
-		Store: d.store, Root: d.root, Logger: d.logger, ListSources: d.sources.listMembers, IsValidator: true,
+		Store: d.store, Root: d.root, Logger: d.logger, ListSources: d.listHistorySources, IsValidator: true,
 	})
 }
 
@@ -60,6 +61,7 @@ func (d *driver) openTerm(h *home.Home, peerConfig p2p.Config, recovery wal.Reco
 	}
 	d.lateVotes = d.newLateVoteExchange()
 	peerConfig.Handler = &receiver{d.inbox, &d.sources, d.forks, monitor, d.metrics, d.proposals, d.lateVotes}
+	peerConfig.NeedsFormerPeer = d.needsFormerPeer
 	if d.network, err = p2p.Start(peerConfig); err != nil {
 		return err
 	}
@@ -88,6 +90,7 @@ func (d *driver) runTerm(ctx context.Context) error {
 	group.Go(func() error { d.monitor.run(ctx); return nil })
 	group.Go(func() error { d.proposals.Run(ctx); return nil })
 	group.Go(func() error { d.forks.run(ctx, d.network); return nil })
+	group.Go(func() error { d.askGateways(ctx); return nil })
 	group.Go(func() error { d.syncer.RunBackfill(ctx); return nil })
 	group.Go(func() error { return serveSyncJobs(ctx, d.syncJobs, d.store, d.network) })
 	group.Go(func() error { return d.admin.Serve(ctx) })

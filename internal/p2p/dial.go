@@ -22,8 +22,10 @@ const (
 	maxRedialDelay = 500 * time.Millisecond
 	// maxClosedRedialDelay applies to a peer that keeps closing new connections, as a full one does.
 	maxClosedRedialDelay = 2 * time.Second
-	// maxRefusedRedialDelay applies to a reachable peer that is down or incompatible. A member
-	// that restarts dials the mesh itself.
+	// discoveryInterval applies to a reachable peer that is down, and to former peers. Either can start from
+	// a disk that lacks this node's address, and then waits only policy.DiscoveryTimeout for a connection.
+	discoveryInterval = time.Second
+	// maxRefusedRedialDelay applies to an incompatible peer.
 	maxRefusedRedialDelay = 5 * time.Second
 	acceptRetryDelay      = 100 * time.Millisecond
 )
@@ -68,7 +70,9 @@ func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, 
 			maxDelay = maxRefusedRedialDelay
 		} else if err := n.dial(ctx, peer, record.Address); err == nil {
 			continue
-		} else if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, failureMismatch) || errors.Is(err, failureDuplicate) {
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			maxDelay = discoveryInterval
+		} else if errors.Is(err, failureMismatch) || errors.Is(err, failureDuplicate) {
 			maxDelay = maxRefusedRedialDelay
 		}
 		endFirstAttempt()
@@ -82,6 +86,49 @@ func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, 
 		}
 		delay *= 2
 	}
+}
+
+// dialFormerPeers keeps at most one attempt open for each saved address outside the mesh that Config.NeedsFormerPeer accepts,
+// and for all of them while the node is isolated.
+func (n *Network) dialFormerPeers() {
+	select {
+	case <-n.meshInitialized:
+	case <-n.ctx.Done():
+	}
+	var openAttempts sync.Map
+	for isFirst := true; n.ctx.Err() == nil; isFirst = false {
+		_, disconnected := n.listFormerPeers()
+		isIsolated := sync.OnceValue(func() bool { return !isFirst && n.isIsolated() })
+		for _, record := range disconnected {
+			if needsPeer := n.config.NeedsFormerPeer; (needsPeer == nil || !needsPeer(record.PublicKey)) && !isIsolated() {
+				continue
+			}
+			if _, isOpen := openAttempts.LoadOrStore(record.PublicKey, true); !isOpen {
+				n.goroutines.Go(func() {
+					defer openAttempts.Delete(record.PublicKey)
+					if n.dial(n.ctx, record.PublicKey, record.Address) == nil {
+						n.addressesNeeded.Notify()
+					}
+				})
+			}
+		}
+		ctxtime.Sleep(n.ctx, alignToPeriod(discoveryInterval))
+	}
+}
+
+// isIsolated reports whether a peer of the mesh has no known address, or the mesh has peers and none is connected.
+func (n *Network) isIsolated() bool {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	hasConnection := len(n.mesh) == 0
+	for key := range n.mesh {
+		if n.connections[key] != nil {
+			hasConnection = true
+		} else if _, isKnown := n.addresses.get(key); !isKnown {
+			return true
+		}
+	}
+	return !hasConnection
 }
 
 // alignToPeriod returns the duration of at least period/2 that ends on a multiple of period. All

@@ -3,7 +3,6 @@ package p2p
 import (
 	"encoding/binary"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -17,10 +16,9 @@ import (
 // Former peers are in the address book but not in the mesh, such as retired genesis members. They may be the only
 // reachable holders of the mesh's addresses, so they are asked too, and dialed while the node is isolated.
 const (
-	minRequestInterval  = 500 * time.Millisecond
-	maxRequestInterval  = 16 * time.Second
-	requestFanout       = 2
-	formerPeerDialCount = 16
+	minRequestInterval = 500 * time.Millisecond
+	maxRequestInterval = 16 * time.Second
+	requestFanout      = 2
 	// maxRequestKeys keeps an answer within the size limit for non-members.
 	maxRequestKeys = 256
 	// A request is a list of keys, each with the sequence of the record that the requester holds.
@@ -31,13 +29,10 @@ const (
 func (n *Network) requestAddresses() {
 	for interval := minRequestInterval; ctxtime.Sleep(n.ctx, minRequestInterval); {
 		var retry <-chan time.Time
-		if request, recipients, isIsolated := n.buildAddressRequest(); len(request) > 0 {
-			connected, disconnected := n.listFormerPeers()
+		if request, recipients := n.buildAddressRequest(); len(request) > 0 {
+			connected, _ := n.listFormerPeers()
 			for _, c := range append(drawSample(recipients, requestFanout), drawSample(connected, requestFanout)...) {
 				c.send(frame{frameAddressRequest, request})
-			}
-			if isIsolated && n.isDialingFormerPeers.CompareAndSwap(false, true) {
-				n.goroutines.Go(func() { n.dialFormerPeers(drawSample(disconnected, formerPeerDialCount)) })
 			}
 			retry = time.After(interval)
 		}
@@ -58,20 +53,18 @@ func drawSample[T any](values []T, count int) []T {
 }
 
 // buildAddressRequest lists disconnected peers of the mesh, and returns the connections to the others.
-// isIsolated means that there is no such connection, or that a listed peer has no known address.
-func (n *Network) buildAddressRequest() (request []byte, recipients []*connection, isIsolated bool) {
+func (n *Network) buildAddressRequest() (request []byte, recipients []*connection) {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	for key := range n.mesh {
 		if c := n.connections[key]; c != nil {
 			recipients = append(recipients, c)
 		} else if len(request) < maxRequestKeys*requestEntryBytes {
-			record, isKnown := n.addresses.get(key)
+			record, _ := n.addresses.get(key)
 			request = binary.BigEndian.AppendUint64(append(request, key[:]...), record.Sequence)
-			isIsolated = isIsolated || !isKnown
 		}
 	}
-	return request, recipients, isIsolated || len(recipients) == 0
+	return request, recipients
 }
 
 func (n *Network) listFormerPeers() (connected []*connection, disconnected []chain.AddressRecord) {
@@ -87,20 +80,6 @@ func (n *Network) listFormerPeers() (connected []*connection, disconnected []cha
 		}
 	}
 	return connected, disconnected
-}
-
-// dialFormerPeers makes one attempt for each of records.
-func (n *Network) dialFormerPeers(records []chain.AddressRecord) {
-	defer n.isDialingFormerPeers.Store(false)
-	var dials sync.WaitGroup
-	for _, record := range records {
-		dials.Go(func() {
-			if n.dial(n.ctx, record.PublicKey, record.Address) == nil {
-				n.addressesNeeded.Notify()
-			}
-		})
-	}
-	dials.Wait()
 }
 
 func (n *Network) answerAddressRequest(c *connection, request []byte) error {

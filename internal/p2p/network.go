@@ -61,6 +61,8 @@ type Config struct {
 	DuplicateReports map[chain.MemberKey]*DuplicateReport
 	Handler          Handler
 	Logger           *slog.Logger
+	// NeedsFormerPeer, if not nil, selects the saved addresses outside the mesh that are dialed each second. Its calls do not overlap.
+	NeedsFormerPeer func(chain.MemberKey) bool
 	// Dial, if not nil, replaces the TCP dialer.
 	Dial func(ctx context.Context, peer chain.MemberKey, address string) (net.Conn, error)
 	// WrapConn, if not nil, wraps each connection below TLS. Close must unblock Read and Write.
@@ -100,8 +102,6 @@ type Network struct {
 	untrimmedBytes atomic.Int64
 	// meshSize is len(mesh), for readers that hold no lock.
 	meshSize atomic.Int64
-	// isDialingFormerPeers is set while dialFormerPeers runs.
-	isDialingFormerPeers atomic.Bool
 	// meshInitialized is closed by the first SetMesh.
 	meshInitialized chan struct{}
 	// addressesNeeded wakes the address requester.
@@ -148,6 +148,7 @@ func startWithLimits(config Config, limits limits) (*Network, error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(n.acceptConnections)
 	n.goroutines.Go(n.requestAddresses)
+	n.goroutines.Go(n.dialFormerPeers)
 	n.goroutines.Go(n.saveAddresses)
 	n.goroutines.Go(n.monitorPeers)
 	return n, nil

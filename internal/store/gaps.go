@@ -61,16 +61,26 @@ func (s *Store) ListGaps() (gaps []Gap) {
 // FindGapStart returns the first height of a run of rounds that contains height, if those are missing or no hash links them.
 // Otherwise it returns height. It does no I/O.
 func (s *Store) FindGapStart(height uint64) uint64 {
-	first, runs := height/2, s.missingLeaves.list()
-	for _, skipped := range s.tip.Load().gaps {
-		runs = append(slices.Clip(runs), skipped.indexRange)
-	}
-	for _, run := range runs {
+	first := height / 2
+	for _, run := range s.listAbsentRuns() {
 		if run.contains(height / 2) {
 			first = min(first, run.First)
 		}
 	}
 	return 2 * first
+}
+
+// IsInGap reports whether the round of height is missing, or no hash links it. It does no I/O.
+func (s *Store) IsInGap(height uint64) bool {
+	return slices.ContainsFunc(s.listAbsentRuns(), func(run indexRange) bool { return run.contains(height / 2) })
+}
+
+func (s *Store) listAbsentRuns() []indexRange {
+	runs := slices.Clip(s.missingLeaves.list())
+	for _, skipped := range s.tip.Load().gaps {
+		runs = append(runs, skipped.indexRange)
+	}
+	return runs
 }
 
 // FirstHeight returns the height of the oldest stored round: 2, unless the rounds before a checkpoint are missing.

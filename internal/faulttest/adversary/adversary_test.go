@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"flag"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -93,13 +94,16 @@ func describeValue(f *field, message *wire.Message) string {
 
 func TestGeneratorDrawsEveryChoice(t *testing.T) {
 	g, drawn := &generator{Rand: rand.New(rand.NewPCG(1, 0)), Attack: *newHealthyAttack(3)}, map[[2]string]bool{}
-	for range 400_000 {
-		for path, name := range g.drawRule().Fields {
-			drawn[[2]string{path, name}] = true
-		}
-	}
-	for path, f := range fieldsByPath {
-		for _, choice := range f.choices {
+	// Each field of the schema makes every choice rarer, so the draws end with the last choice.
+	const maxDrawCount = 4_000_000
+	drawCount := 0
+	for _, path := range slices.Sorted(maps.Keys(fieldsByPath)) {
+		for _, choice := range fieldsByPath[path].choices {
+			for ; !drawn[[2]string{path, choice.name}] && drawCount < maxDrawCount; drawCount++ {
+				for path, name := range g.drawRule().Fields {
+					drawn[[2]string{path, name}] = true
+				}
+			}
 			assert.True(t, drawn[[2]string{path, choice.name}], "%s = %s", path, choice.name)
 		}
 	}

@@ -115,6 +115,7 @@ var byteRoles = map[string]role{
 	"committee": committeeRole, "committees": committeeRole, "committee_request": committeeHashRole, "committee_hash": committeeHashRole,
 	"round": publishedRoundRole, "base": publishedRoundRole, "successor": publishedRoundRole, "transcript": transcriptRole,
 	"headers": publishedRoundRole, "next_committee_hash": committeeHashRole, "handover_of": committeeHashRole,
+	"lag_proof_request": committeeHashRole, "tip_hash": hashRole,
 	"history_window": historyWindowRole, "jump_proof": hashRole, "proposals": hashRole, "header_hash": hashRole,
 }
 

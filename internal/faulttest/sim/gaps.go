@@ -41,6 +41,16 @@ func (d *disk) ListHandovers(committeeHash chain.Hash, limit int) (handovers []c
 	return handovers[:min(limit, len(handovers))], nil
 }
 
+// FirstHeight implements blocksync.Prover.
+func (d *disk) FirstHeight() uint64 {
+	return 2 * uint64(1+max(slices.IndexFunc(d.rounds, func(published replica.Published) bool { return !isInGap(published) }), 0))
+}
+
+// IsInGap implements blocksync.Prover.
+func (d *disk) IsInGap(height uint64) bool {
+	return height > 0 && height <= d.LatestHeight() && isInGap(d.rounds[height/2-1])
+}
+
 // FindGapStart implements blocksync.Prover.
 func (d *disk) FindGapStart(height uint64) uint64 {
 	for height > 2 && isInGap(d.rounds[height/2-1]) && isInGap(d.rounds[height/2-2]) {

@@ -37,7 +37,8 @@ func getRoundLimit(request *wire.Message) int {
 func getJumpRange(request *wire.Message, latestHeight uint64) (_ verification.JumpRange, canJump bool) {
 	body, nextHeight := request.GetSyncRequest(), request.GetHeight()
 	targets := verification.JumpRange{MinHeight: body.GetMinJumpHeight(), MaxHeight: min(body.GetMaxJumpHeight(), latestHeight)}
-	return targets, nextHeight >= 4 && nextHeight < targets.MinHeight && targets.MinHeight <= targets.MaxHeight
+	return targets, nextHeight >= 2 && (nextHeight < targets.MinHeight || len(body.GetTipHash()) > 0) &&
+		targets.MinHeight <= targets.MaxHeight
 }
 
 // Answer returns the response to a Job. It stops growing at targetSize bytes, or before a round
@@ -59,9 +60,8 @@ func buildResponse(history History, request *wire.Message, latestHeight uint64, 
 	}
 	prover, isProver := history.(Prover)
 	if targets, canJump := getJumpRange(request, latestHeight); isProver && canJump && !hasFallbackRound(history, request) {
-		jump := newResponseBuilder(history, targetSize)
-		if jump.addJump(prover, request, targets) {
-			return jump.response
+		if jump := buildJump(history, prover, request, targets, targetSize); jump != nil {
+			return jump
 		}
 	}
 
@@ -88,8 +88,9 @@ func hasFallbackRound(history History, request *wire.Message) bool {
 	if !request.GetSyncRequest().GetIsFallback() {
 		return false
 	}
-	_, err := history.RoundAtHeight(request.GetHeight())
-	return err == nil
+	round, err := history.RoundAtHeight(request.GetHeight())
+	tipHash := parseHash(request.GetSyncRequest().GetTipHash())
+	return err == nil && (tipHash.IsZero() || round.Header.PreviousHash == tipHash)
 }
 
 type responseBuilder struct {

@@ -32,6 +32,15 @@ type Client struct {
 	// FallbackRange replaces it if members of quorum weight lack the next round.
 	JumpRange, FallbackRange verification.JumpRange
 
+	// tip and tipIncarnation are those of the last ObserveTip. lacksRestart holds the peers that cannot prove the restart after them.
+	tip            *chain.Header
+	tipIncarnation uint64
+	lacksRestart   map[*peers.Peer]bool
+	// acceptsAnyJump is the argument of the last AcceptAnyJump.
+	acceptsAnyJump bool
+	// succession holds the handovers of a jump that takes several responses.
+	succession verification.Succession
+
 	key        chain.MemberKey
 	drawRandom func() uint64
 	sources    map[*peers.Peer]*source
@@ -72,11 +81,18 @@ type source struct {
 	allowedAt time.Duration
 	// lacksRound means that the peer has answered a request for height without a round.
 	lacksRound bool
+	// succession is what a fallback request continues. lacksSuccessor means that the peer had nothing after it.
+	succession     verification.Succession
+	lacksSuccessor bool
+	// namesTip means that the request has a tip_hash.
+	namesTip bool
+	// isJumpRefused means that the answer was a valid jump, which isJumpAllowed has refused.
+	isJumpRefused bool
 }
 
 // NewClient returns a client without requests for the node with key. drawRandom returns unpredictable values.
 func NewClient(key chain.MemberKey, drawRandom func() uint64) *Client {
-	return &Client{key: key, drawRandom: drawRandom, sources: map[*peers.Peer]*source{}}
+	return &Client{key: key, drawRandom: drawRandom, sources: map[*peers.Peer]*source{}, lacksRestart: map[*peers.Peer]bool{}}
 }
 
 // IsFetching reports whether the first request for a round is open, and has not timed out.
@@ -86,9 +102,9 @@ func (c *Client) IsFetching() bool { return c.attemptCount == 1 && !c.isOverdue 
 // from outside the mesh and serve large forgeries, so non-members are asked only if acceptsNonMembers.
 func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, acceptsNonMembers func() bool) {
 	isCandidate := func(p *peers.Peer) bool {
-		return p.Height > height && p.IsConnected && (p.IsInMesh || acceptsNonMembers())
+		return (p.Height > height || c.lacksRestart[p]) && p.IsConnected && (p.IsInMesh || acceptsNonMembers())
 	}
-	isClaimed := m.Claims.MaxHeight > height && slices.ContainsFunc(m.List, isCandidate)
+	isClaimed := (m.Claims.MaxHeight > height || len(c.lacksRestart) > 0) && slices.ContainsFunc(m.List, isCandidate)
 	if c.height != height || !isClaimed {
 		c.height = height
 		c.attemptCount = 0
@@ -205,9 +221,12 @@ func (c *Client) sendRequest(m *peers.Members, p *peers.Peer, height uint64, kin
 		maps.DeleteFunc(c.sources, func(p *peers.Peer, _ *source) bool { return m.Get(p.Key) != p })
 	}
 	now, isFallback := m.Clock.Now, c.hasReportedLack(p, height)
-	c.sources[p] = &source{
-		height: height, requestedAt: now, isOpen: true, kind: kind, allowedAt: now + requestLifetime, lacksRound: isFallback,
+	s := &source{height: height, requestedAt: now, isOpen: true, kind: kind, allowedAt: now + requestLifetime, lacksRound: isFallback}
+	committeeHash := m.Committee.Hash()
+	if count := len(c.succession.Committees); isFallback && count > 0 && (c.sources[p] == nil || !c.sources[p].lacksSuccessor) {
+		s.succession, committeeHash = c.succession, c.succession.Committees[count-1].Hash()
 	}
+	c.sources[p] = s
 
 	// The response to a probe has no room for the handovers of a jump.
 	isProbe := kind == requestProbe && !isFallback
@@ -216,8 +235,11 @@ func (c *Client) sendRequest(m *peers.Members, p *peers.Peer, height uint64, kin
 	if isFallback {
 		request.IsFallback, targets = true, c.FallbackRange
 	}
-	if height == c.height && targets.MaxHeight != 0 && p.Height > targets.MinHeight {
-		committeeHash := m.Committee.Hash()
+	if isFallback && c.lacksRestart[p] {
+		tipHash := c.tip.Hash()
+		request.TipHash, targets.MinHeight, s.namesTip = tipHash[:], verification.MinBranchJumpHeight, true
+	}
+	if height == c.height && targets.MaxHeight != 0 && (p.Height > targets.MinHeight || s.namesTip) {
 		request.MinJumpHeight, request.MaxJumpHeight, request.NextCommitteeHash = targets.MinHeight, targets.MaxHeight, committeeHash[:]
 	}
 	m.Send(p, &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: request}})
@@ -233,16 +255,28 @@ func (c *Client) Receive(m *peers.Members, p *peers.Peer, response *wire.SyncRes
 	s.isOpen = false
 
 	if s.lacksRound {
-		known.JumpRange, known.AcceptsUnprovenJump = c.FallbackRange, true
+		known.JumpRange, known.AcceptsUnprovenJump, known.Succession = c.FallbackRange, true, s.succession.TrimToTip(known.Tip.Header)
+	}
+	if len(response.GetRounds())+len(response.GetHeaders()) == 0 && c.observeLack(s) {
+		return verification.Result{}
 	}
 	result, err := known.VerifyResponse(response, s.height)
+	if verification.IsSuccession(response) && err == nil {
+		// A peer that only repeats known handovers is not asked again within requestLifetime.
+		if c.keepSuccession(result.Succession, known.Tip.Header) {
+			s.allowedAt, c.dueAt = 0, m.Clock.Now
+		}
+		return verification.Result{}
+	}
 	if result.Jump != nil && !c.isJumpAllowed(m, result, s.height) {
+		s.isJumpRefused = true
 		return verification.Result{}
 	}
 	s.lacksRound = len(response.GetRounds()) == 0
 	if err != nil {
 		// The claim is forgotten, so the peer is not asked again until it repeats it.
 		p.Height = 0
+		delete(c.lacksRestart, p)
 		if errors.Is(err, chain.ErrInvalidSignature) || result.Fork != nil {
 			s.allowedAt = m.Clock.Now + forgeryDelay
 		}

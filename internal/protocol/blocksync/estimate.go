@@ -53,6 +53,10 @@ type estimate struct {
 // getFirstHeight returns the height of the first round that Answer returns for request, if that round is stored.
 func (s *Server) getFirstHeight(request *wire.Message) uint64 {
 	height := max(min(request.GetHeight(), s.StoredHeight+1), 2)
+	// A jump from a dropped branch can lead to any height.
+	if len(request.GetSyncRequest().GetTipHash()) > 0 {
+		height = 2
+	}
 	return height + height%2
 }
 

@@ -1,20 +1,75 @@
 package blocksync
 
 import (
+	"maps"
+
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 )
 
-// hasReportedLack reports whether p has answered a request for the round of height without a round.
+// hasReportedLack reports whether p has answered a request for the round of height without a round, or lacks the restart before it.
 func (c *Client) hasReportedLack(p *peers.Peer, height uint64) bool {
 	s := c.sources[p]
-	return s != nil && s.height == height && s.lacksRound
+	return s != nil && s.height == height && s.lacksRound || c.lacksRestart[p] && height == c.tip.Height+2
+}
+
+// observeLack takes in an answer without a round, and reports whether another kind of request follows at once.
+func (c *Client) observeLack(s *source) bool {
+	hasNextRequest := s.height == c.height && c.FallbackRange.MaxHeight != 0 && (!s.lacksRound || len(s.succession.Handovers) > 0)
+	if hasNextRequest {
+		s.lacksSuccessor, s.lacksRound, s.allowedAt = s.lacksRound, true, 0
+	}
+	return hasNextRequest
+}
+
+// ObserveTip must follow each move of the tip.
+func (c *Client) ObserveTip(tip *chain.Tip) {
+	if c.tip != tip.Header || c.tipIncarnation != tip.Incarnation {
+		c.tip, c.tipIncarnation, c.succession = tip.Header, tip.Incarnation, c.succession.TrimToTip(tip.Header)
+		clear(c.lacksRestart)
+	}
+}
+
+// ObserveMissingRestart takes in that p is in a higher incarnation, and cannot prove the restart that leads there.
+// The tip may be on a dropped branch, so p is asked for a jump whatever its height.
+func (c *Client) ObserveMissingRestart(m *peers.Members, p *peers.Peer) {
+	if c.tip == nil || c.lacksRestart[p] || c.FallbackRange.MaxHeight == 0 {
+		return
+	}
+	maps.DeleteFunc(c.lacksRestart, func(known *peers.Peer, _ bool) bool { return m.Get(known.Key) != known })
+	c.lacksRestart[p] = true
+	// Its answer for a tip on another branch was invalid, and no forgery.
+	if s := c.sources[p]; s != nil && !s.isOpen && !s.namesTip && s.allowedAt <= s.requestedAt+requestLifetime {
+		s.allowedAt = 0
+	}
+}
+
+// keepSuccession reports whether verified, which follows tip, is longer than the one that was held.
+func (c *Client) keepSuccession(verified verification.Succession, tip *chain.Header) bool {
+	isLonger := len(verified.Handovers) > len(c.succession.TrimToTip(tip).Handovers)
+	if isLonger {
+		c.succession = verified
+	}
+	return isLonger
+}
+
+// AcceptAnyJump lifts the condition of isJumpAllowed, or restores it. A peer whose jump was refused can then be asked at once.
+func (c *Client) AcceptAnyJump(isAccepted bool) {
+	if isAccepted && !c.acceptsAnyJump {
+		for _, s := range c.sources {
+			if s.isJumpRefused {
+				s.allowedAt = 0
+			}
+		}
+	}
+	c.acceptsAnyJump = isAccepted
 }
 
 // isJumpAllowed accepts a jump that is short or has no proof only if members of quorum weight lack the round of height.
 // They are counted in the committee that follows the jump, because that of the tip may be gone.
 func (c *Client) isJumpAllowed(m *peers.Members, result verification.Result, height uint64) bool {
-	if !result.Jump.IsUnproven && c.JumpRange.Contains(result.Jump.Round) {
+	if c.acceptsAnyJump || !result.Jump.IsUnproven && c.JumpRange.Contains(result.Jump.Round) {
 		return true
 	}
 	committee, timestampMs := result.Rounds[0].Next, result.Jump.Round.Header.TimestampMs

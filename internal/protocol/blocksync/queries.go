@@ -18,6 +18,10 @@ type Prover interface {
 	ProveHistory(treeSize, index uint64) (chain.HistoryProof, error)
 	// FindGapStart returns the first height of a run of missing rounds that contains height, or else height. It does no I/O.
 	FindGapStart(height uint64) uint64
+	// IsInGap reports whether such a run contains height.
+	IsInGap(height uint64) bool
+	// FirstHeight returns the height of the oldest stored round.
+	FirstHeight() uint64
 }
 
 // Archive is a History that can answer every query.
@@ -73,16 +77,37 @@ func (b *responseBuilder) addHeaders(headers ...chain.CertifiedHeader) {
 	}
 }
 
-// addJump answers request with the last of targets, and reports whether it could.
-// If the handovers in between exceed targetSize, the jump ends at the first one that does not fit.
-func (b *responseBuilder) addJump(prover Prover, request *wire.Message, targets verification.JumpRange) bool {
-	tipHeight, height := request.GetHeight()-2, targets.MaxHeight
-	committeeHash := parseHash(request.GetSyncRequest().GetNextCommitteeHash())
+// buildJump returns the answer to request with one of targets, or nil. That is the newest, but an empty requester gets the oldest
+// if possible: a store never fetches the rounds before its first. An uncertified base gives way to its neighbor.
+func buildJump(history History, prover Prover, request *wire.Message, targets verification.JumpRange, targetSize int) *wire.SyncResponse {
+	heights := []uint64{targets.MaxHeight}
+	if oldest := max(prover.FirstHeight(), targets.MinHeight); request.GetHeight() == 2 && oldest < targets.MaxHeight {
+		heights = []uint64{oldest, oldest + 2, targets.MaxHeight}
+	}
 	// After an error the list is short, and ends before the target's committee.
-	handovers, _ := prover.ListHandovers(committeeHash, verification.MaxRoundCount)
+	handovers, _ := prover.ListHandovers(parseHash(request.GetSyncRequest().GetNextCommitteeHash()), verification.MaxRoundCount)
+	for _, height := range heights {
+		if builder := newResponseBuilder(history, targetSize); builder.addJump(prover, request, handovers, height, targets) {
+			return builder.response
+		}
+	}
+	return nil
+}
+
+// addJump answers request with the round of height, and reports whether it could. If the handovers in between exceed targetSize,
+// the jump ends at the first one that does not fit. If that round is absent, a fallback request gets only the headers up to it.
+func (b *responseBuilder) addJump(
+	prover Prover, request *wire.Message, handovers []chain.CertifiedHeader, height uint64, targets verification.JumpRange,
+) bool {
+	tipHeight, isFallback := request.GetHeight()-2, request.GetSyncRequest().GetIsFallback()
+	committeeHash := parseHash(request.GetSyncRequest().GetNextCommitteeHash())
+	var excess []chain.CertifiedHeader
 	for index, handover := range handovers {
-		if handover.Height >= height || b.size >= b.targetSize || index == verification.MaxRoundCount-1 {
-			height = min(height, handover.Height)
+		if handover.Height >= height {
+			break
+		}
+		if b.size >= b.targetSize || index == verification.MaxRoundCount-1 {
+			height, excess = handover.Height, handovers[index:index+1]
 			break
 		}
 		committeeHash = handover.NextCommitteeHash
@@ -95,17 +120,31 @@ func (b *responseBuilder) addJump(prover Prover, request *wire.Message, targets 
 		target, err = b.history.RoundAtHeight(height - 2)
 	}
 	if err != nil || !targets.Contains(target) || target.Header.CommitteeHash != committeeHash {
-		return false
+		b.addHeaders(excess...)
+		return isFallback && len(excess) > 0
 	}
 	b.addRound(target, false)
 	b.addNamedCommittees(&target.Header)
-	proof, err := prover.ProveHistory(target.Header.HistorySize(), tipHeight/2-1)
-	if err != nil {
-		b.response.IsUnprovenJump = true
-		return request.GetSyncRequest().GetIsFallback()
+	if tipHeight > 0 && tipHeight+2 < target.Header.Height {
+		if proof, err := prover.ProveHistory(target.Header.HistorySize(), tipHeight/2-1); err == nil && mayBeTipLeaf(request, proof.Leaf) {
+			b.response.JumpProof = EncodeJumpProof(&proof)
+			return true
+		}
 	}
+	b.response.IsUnprovenJump = true
+	return isFallback
+}
+
+// mayBeTipLeaf is false if request names a tip on another branch than leaf.
+func mayBeTipLeaf(request *wire.Message, leaf chain.Hash) bool {
+	hash := parseHash(request.GetSyncRequest().GetTipHash())
+	return hash.IsZero() || leaf == chain.HashHistoryLeaf(hash, false) || leaf == chain.HashHistoryLeaf(hash, true)
+}
+
+// EncodeJumpProof returns the jump_proof of a response.
+func EncodeJumpProof(proof *chain.HistoryProof) (encoded []byte) {
 	for _, hash := range append([]chain.Hash{proof.Leaf}, proof.Path...) {
-		b.response.JumpProof = append(b.response.JumpProof, hash[:]...)
+		encoded = append(encoded, hash[:]...)
 	}
-	return true
+	return encoded
 }

@@ -42,6 +42,7 @@ const (
 	TransferOffer
 	TransferFence
 	TransferState
+	TransferLagProof
 	TransferIncarnationProof
 	TransferBallotProof
 	TransferSeal

@@ -33,6 +33,9 @@ type Peer struct {
 	// IsProofRequested means that it was asked to prove Incarnation, which it may be from ProofAllowedAt on.
 	IsProofRequested bool
 	ProofAllowedAt   time.Duration
+	// IsLagProofRequested and LagProofAllowedAt are the same for a lag proof.
+	IsLagProofRequested bool
+	LagProofAllowedAt   time.Duration
 	// SearchAllowedAt is the earliest time of the next search of the stored rounds for its request.
 	SearchAllowedAt time.Duration
 	// Status is its newest one, or nil. WallOrigin is its wall time at the driver's monotonic time 0.
@@ -64,6 +67,7 @@ const (
 	ReplyFence
 	ReplyProof
 	ReplyClock
+	ReplyLagProof
 	replyKindCount
 )
 

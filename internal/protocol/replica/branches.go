@@ -17,8 +17,9 @@ func (r *Replica) leaveDroppedBranch(decision *restart.Ballot) bool {
 	switch {
 	case kept == nil:
 		return false
-	// The keys of the rounds before the checkpoint may have leaked, so sync must not continue from there.
-	case kept.Header.Height < r.config.Checkpoint.Height:
+	// The keys of the rounds before the checkpoint or the retention may have leaked, so sync must not continue from there.
+	case kept.Header.Height < r.config.Checkpoint.Height,
+		kept.Header.Height == 0 && base.Height >= verification.MinBranchJumpHeight && r.isInGap(heightsPerRound):
 		return r.jumpToBase(decision)
 	case !r.truncateChain(kept):
 		return false
@@ -34,8 +35,10 @@ func (r *Replica) findKeptRound(base *chain.Header, maxHeight uint64) *chain.Rou
 	hasGap := false
 	for height := min(r.tip.Header.Height, maxHeight); ; height -= heightsPerRound {
 		switch stored := r.readRound(height); {
-		case stored == nil:
+		case stored == nil && r.isInGap(height):
 			hasGap, height = true, r.findGapStart(height)
+		// A damaged round may be a handover, which the next readable one then shows.
+		case stored == nil:
 		case height > 0 && (stored.Header.Incarnation > base.Incarnation || !stored.IsCertified() && !stored.Header.IsHandover()):
 		case hasGap || stored.Header.NextCommitteeHash == r.tip.Committee.Hash():
 			return stored
@@ -43,6 +46,24 @@ func (r *Replica) findKeptRound(base *chain.Header, maxHeight uint64) *chain.Rou
 			return nil
 		}
 	}
+}
+
+// truncateBelowJump drops the rounds that cannot precede jump, whose restart is unknown. It reports whether the jump can follow.
+func (r *Replica) truncateBelowJump(jump *verification.Jump) bool {
+	first := jump.GetFirstHeader()
+	maxHeight := min(first.Height-heightsPerRound, jump.Round.Header.Height-verification.MinBranchJumpHeight)
+	if r.tip.Header.Height <= maxHeight {
+		return true
+	}
+	// The driver truncates before it stores this step's rounds.
+	kept := r.findKeptRound(first, maxHeight)
+	return len(r.output.Rounds) == 0 && kept != nil && r.truncateChain(kept)
+}
+
+// isInGap reports whether the round of height is pruned, skipped or unlinked. An absent round outside a gap is damaged.
+func (r *Replica) isInGap(height uint64) bool {
+	prover, isProver := r.config.History.(blocksync.Prover)
+	return isProver && prover.IsInGap(height)
 }
 
 // findGapStart returns the first height of the run of missing rounds that contains height, or else height.

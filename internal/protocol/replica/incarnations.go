@@ -125,7 +125,11 @@ func (r *Replica) answerIncarnationRequest(p *peers.Peer, request *wire.Message)
 	if request.GetIncarnation() >= r.tip.Incarnation || !r.peers.Admit(p, peers.ReplyProof) {
 		return
 	}
-	decision := r.findRestartAfter(p, request.GetIncarnation())
+	decision, isAbsent := r.findRestartAfter(p, request.GetIncarnation())
+	if isAbsent {
+		empty := &wire.Message_IncarnationProof{IncarnationProof: &wire.BallotProof{}}
+		r.peers.Send(p, &wire.Message{Height: r.current.number, Body: empty})
+	}
 	if decision == nil {
 		return
 	}
@@ -142,18 +146,19 @@ func (r *Replica) answerIncarnationRequest(p *peers.Peer, request *wire.Message)
 }
 
 // findRestartAfter returns the decision of the chain's first restart above incarnation, or nil if it cannot be read for p now.
-func (r *Replica) findRestartAfter(p *peers.Peer, incarnation uint64) *restart.Ballot {
+// isAbsent means that the store lacks one of the two rounds around it.
+func (r *Replica) findRestartAfter(p *peers.Peer, incarnation uint64) (_ *restart.Ballot, isAbsent bool) {
 	state := &r.incarnations
 	if r.tip.Header.Incarnation <= incarnation {
-		return r.signing.GetTipBallot()
+		return r.signing.GetTipBallot(), false
 	}
 	for _, found := range state.found {
 		if found.Base.Header.Incarnation <= incarnation && incarnation < found.Incarnation {
-			return found
+			return found, false
 		}
 	}
 	if !state.searches.Admit(r.members, p) {
-		return nil
+		return nil, false
 	}
 
 	height := heightsPerRound * uint64(sort.Search(int(r.tip.Header.Height/heightsPerRound), func(index int) bool {
@@ -162,17 +167,21 @@ func (r *Replica) findRestartAfter(p *peers.Peer, incarnation uint64) *restart.B
 	}))
 	base, successor := r.readRound(height-heightsPerRound), r.readRound(height)
 	if base == nil || successor == nil {
-		return nil
+		return nil, true
 	}
 	found := restart.NewSuccessorBallot(base, successor)
 	state.found = append(state.found[max(len(state.found)-maxFoundRestartCount+1, 0):], found)
-	return found
+	return found, false
 }
 
 func (r *Replica) receiveIncarnationProof(p *peers.Peer, proof *wire.BallotProof) {
 	claim, _ := restart.ParseClaim(proof.GetBallot())
 	isRequested := p.IsProofRequested
 	p.IsProofRequested = false
+	if isRequested && proof.GetBallot() == nil && p.Incarnation > r.tip.Incarnation {
+		r.syncClient.ObserveMissingRestart(r.members, p)
+		return
+	}
 	if !isRequested || claim.Incarnation <= r.tip.Incarnation {
 		r.reportDrop(wire.DropUnsolicited)
 		return

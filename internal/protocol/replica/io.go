@@ -28,6 +28,8 @@ type Machine interface {
 	// AcceptDataLoss is the operator's statement that the committee with committeeHash is still current. The member then
 	// enters its restarts although it may have lost votes or rounds, which can drop certified rounds. It lasts for this process.
 	AcceptDataLoss(committeeHash chain.Hash)
+	// ReceiveGatewayAnswer handles an answer to Output.GatewayRequest.
+	ReceiveGatewayAnswer(now Instant, answer *blocksync.GatewayAnswer)
 	// Advance must follow every batch of inputs, and be called again by Output.WakeAt.
 	Advance(now Instant) *Output
 	Status() Status
@@ -62,6 +64,10 @@ type Config struct {
 	IsLogLost bool
 	// Checkpoint is the node's, or zero. The member votes at no height up to it, unless a restart supersedes it.
 	Checkpoint signing.Checkpoint
+	// HandoverProof is the last Output.HandoverProof of an earlier process, or nil.
+	HandoverProof *wire.SyncResponse
+	// GatewayCount gateways get each Output.GatewayRequest.
+	GatewayCount int
 	// MinJumpRounds, if at least 2, replaces verification.MinJumpRounds, so that short simulations reach a jump.
 	MinJumpRounds uint64
 }
@@ -95,6 +101,10 @@ type Output struct {
 	Evidence []*chain.Evidence
 	// Forks are stored durably and reported. Both rounds of each have a valid certificate.
 	Forks []Fork
+	// HandoverProof, if not nil, shows that the committee of the tip has retired. It is stored durably, for Config.HandoverProof.
+	HandoverProof *wire.SyncResponse
+	// GatewayRequest, if not nil, is answered off the protocol loop, by each gateway that is not busy with an earlier one.
+	GatewayRequest *blocksync.GatewayRequest
 	// Mesh, if not nil, replaces the set of keys to stay connected to: the departing, current, pending and approved members.
 	Mesh []chain.MemberKey
 	// Events are for metrics and traces.

@@ -64,6 +64,10 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 		r.answerIncarnationRequest(p, message)
 	case *wire.Message_IncarnationProof:
 		r.receiveIncarnationProof(p, body.IncarnationProof)
+	case *wire.Message_LagProofRequest:
+		r.answerLagProofRequest(p, body.LagProofRequest)
+	case *wire.Message_LagProof:
+		r.receiveLagProof(p, body.LagProof)
 	case *wire.Message_BaseCertificateRequest:
 		r.answerBaseRequest(p, body.BaseCertificateRequest)
 	case *wire.Message_BaseCertificate:

@@ -41,7 +41,7 @@ func (e restartEffects) ReportConflict(evidence *chain.Evidence) { e.height.Repo
 func (r *Replica) AcceptDataLoss(committeeHash chain.Hash) { r.signing.AcceptDataLoss(committeeHash) }
 
 func (r *Replica) getSituation() policy.Situation {
-	return policy.Situation{Members: r.members, Tip: &r.tip, Stamp: r.signing.GetStamp(), Own: r.newSigningStatus()}
+	return policy.Situation{Members: r.members, Tip: &r.tip, Stamp: r.signing.GetStamp(), Own: r.newSigningStatus(), Lag: r.getLag()}
 }
 
 // advanceRestart requests, enters and decides a restart as far as the rules and the timers allow.
@@ -54,7 +54,8 @@ func (r *Replica) advanceRestart() {
 	if incarnation := state.requester.Advance(r.getSituation(), clock); incarnation != 0 {
 		r.enterRestart(incarnation)
 	}
-	if state.instance == nil {
+	// A proof can also arrive after the entry.
+	if state.instance == nil || r.isHandoverProven() {
 		return
 	}
 

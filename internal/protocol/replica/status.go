@@ -59,7 +59,7 @@ func (r *Replica) hasSigningStatusChanged() bool {
 	return announced.GetCommitteeTag() != current.GetCommitteeTag() ||
 		announced.GetFence() != current.GetFence() || announced.GetPendingFence() != current.GetPendingFence() ||
 		announced.GetIsFenced() != current.GetIsFenced() || announced.GetMayLackRounds() != current.GetMayLackRounds() ||
-		announced.GetRequestedRestart() != current.GetRequestedRestart() ||
+		announced.GetRequestedRestart() != current.GetRequestedRestart() || announced.GetHasLagProof() != current.GetHasLagProof() ||
 		announced.GetEnteredRestart() != current.GetEnteredRestart() || announced.GetIsRestarting() != current.GetIsRestarting()
 }
 
@@ -125,7 +125,8 @@ func (r *Replica) Status() Status {
 // isRecovered reports whether this node holds every round that it may have served. Its own vote can have
 // completed the price height at which the others answered.
 func (r *Replica) isRecovered() bool {
-	return r.holdsStoredRounds() && (r.current.pool.IsSeal() || r.getPosition() != r.handshake.caughtUpAt) && !r.mayHaveServedBase()
+	return r.holdsStoredRounds() && r.discovery.hasEnded &&
+		(r.current.pool.IsSeal() || r.getPosition() != r.handshake.caughtUpAt) && !r.mayHaveServedBase()
 }
 
 // mayHaveServedBase reports whether the chain ends in uncertified bases, of which one precedes the start. This node
@@ -153,6 +154,9 @@ func (r *Replica) explainWait() string {
 	}
 
 	reason := r.explainRefusal()
+	if lag := r.explainLag(); reason != "" && lag != "" {
+		return reason + "; " + lag
+	}
 	if reason != "" && slices.ContainsFunc(r.members.Peers, func(p *peers.Peer) bool {
 		return p.IsConnected && p.Height > r.current.number+heightsPerRound
 	}) {

@@ -49,12 +49,12 @@ func (r *Replica) advanceSync() {
 
 	// Non-members matter only to a node whose committee is gone.
 	needsNonMembers := sync.OnceValue(func() bool {
-		return !r.isCaughtUp || !r.hasResponsiveQuorum()
+		return !r.isCaughtUp || !r.hasResponsiveQuorum() || r.isLagProven()
 	})
 	if r.loadTipHistory() {
 		r.resumeAfterSync()
 	}
-	r.syncClient.JumpRange, r.syncClient.FallbackRange = r.getJumpRanges()
+	r.updateJumpRanges()
 	r.syncClient.Advance(r.members, r.tip.Header.Height+heightsPerRound, delay, needsNonMembers)
 
 	r.syncServer.StoredHeight = r.storedHeight
@@ -74,6 +74,13 @@ func (r *Replica) hasResponsiveQuorum() bool {
 	return r.members.Committee.IsQuorum(r.responsiveToTicks.find(r.members, previousRound).weight)
 }
 
+func (r *Replica) updateJumpRanges() {
+	r.syncClient.ObserveTip(&r.tip)
+	r.syncClient.JumpRange, r.syncClient.FallbackRange = r.getJumpRanges()
+	// The only node that is ahead may lack the round after the tip. A short jump forgoes transcripts, so it needs a blocked restart.
+	r.syncClient.AcceptAnyJump(r.isHandoverProven() || r.isLagProven() && r.restarts.requester.Requested != 0)
+}
+
 // getJumpRanges returns empty ranges unless the History has a history tree, which a gap needs, and the tip is its newest round.
 func (r *Replica) getJumpRanges() (ordinary, fallback verification.JumpRange) {
 	if _, isProver := r.config.History.(blocksync.Prover); !isProver || r.storedHeight != r.tip.Header.Height {
@@ -81,7 +88,7 @@ func (r *Replica) getJumpRanges() (ordinary, fallback verification.JumpRange) {
 	}
 	checkpointHeight := r.config.Checkpoint.GetHeight(&r.tip)
 	return verification.NewJumpRange(r.storedHeight, checkpointHeight, cmp.Or(r.config.MinJumpRounds, verification.MinJumpRounds)),
-		verification.NewJumpRange(r.storedHeight, checkpointHeight, verification.MinFallbackRounds)
+		verification.NewFallbackRange(r.storedHeight, checkpointHeight)
 }
 
 func (r *Replica) getKnownChain() verification.Chain {
@@ -96,7 +103,10 @@ func (r *Replica) getKnownChain() verification.Chain {
 // publishJump moves the tip to the verified round of result.
 func (r *Replica) publishJump(result verification.Result) {
 	synced, committee := result.Rounds[0], r.tip.Committee
-	for _, committee = range append([]*chain.Committee{committee}, result.JumpCommittees...) {
+	if !r.truncateBelowJump(result.Jump) {
+		return
+	}
+	for _, committee = range append([]*chain.Committee{committee}, result.Succession.Committees...) {
 		r.addDocument(committee)
 		r.documents.wasMember = r.documents.wasMember || committee.FindMember(r.key) >= 0
 	}
@@ -117,8 +127,11 @@ func (r *Replica) moveTipAcrossGap(jump *verification.Jump, committee, next *cha
 
 func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse) {
 	// An earlier response of this step may have moved the tip.
-	r.syncClient.JumpRange, r.syncClient.FallbackRange = r.getJumpRanges()
-	result := r.syncClient.Receive(r.members, p, response, r.getKnownChain())
+	r.updateJumpRanges()
+	r.applySyncResult(r.syncClient.Receive(r.members, p, response, r.getKnownChain()))
+}
+
+func (r *Replica) applySyncResult(result verification.Result) {
 	if result.Jump != nil {
 		r.publishJump(result)
 		return

@@ -17,13 +17,14 @@ func (m *Message) IsBulk() bool {
 
 // IsLargeReply reports whether m may exceed the transport's size limit, because its receiver has asked for it.
 func (m *Message) IsLargeReply() bool {
-	return m.GetSyncResponse() != nil || m.GetCommittee() != nil || m.GetIncarnationProof() != nil || m.GetRestart().GetBallotProof() != nil
+	return m.GetSyncResponse() != nil || m.GetCommittee() != nil || m.GetIncarnationProof() != nil || m.GetLagProof() != nil ||
+		m.GetRestart().GetBallotProof() != nil
 }
 
 // ExpectsLargeReply reports whether the answer to m satisfies IsLargeReply.
 func (m *Message) ExpectsLargeReply() bool {
 	switch m.GetBody().(type) {
-	case *Message_SyncRequest, *Message_CommitteeRequest, *Message_IncarnationRequest:
+	case *Message_SyncRequest, *Message_CommitteeRequest, *Message_IncarnationRequest, *Message_LagProofRequest:
 		return true
 	default:
 		return m.GetRestart().GetBallotRequest() != nil

@@ -64,6 +64,8 @@ type Message struct {
 	//	*Message_Absent
 	//	*Message_LateVotesRequest
 	//	*Message_LateVotesAnswer
+	//	*Message_LagProofRequest
+	//	*Message_LagProof
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -399,6 +401,24 @@ func (x *Message) GetLateVotesAnswer() *Certificate {
 	return nil
 }
 
+func (x *Message) GetLagProofRequest() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LagProofRequest); ok {
+			return x.LagProofRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetLagProof() *SyncResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Message_LagProof); ok {
+			return x.LagProof
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -503,6 +523,7 @@ type Message_IncarnationRequest struct {
 }
 
 type Message_IncarnationProof struct {
+	// It is empty if the sender lacks the rounds around that restart.
 	IncarnationProof *BallotProof `protobuf:"bytes,29,opt,name=incarnation_proof,json=incarnationProof,proto3,oneof"`
 }
 
@@ -546,6 +567,16 @@ type Message_LateVotesRequest struct {
 type Message_LateVotesAnswer struct {
 	// It is empty if the sender lacks that round.
 	LateVotesAnswer *Certificate `protobuf:"bytes,71,opt,name=late_votes_answer,json=lateVotesAnswer,proto3,oneof"`
+}
+
+type Message_LagProofRequest struct {
+	// The hash of the committee that the sender's tip names.
+	LagProofRequest []byte `protobuf:"bytes,90,opt,name=lag_proof_request,json=lagProofRequest,proto3,oneof"`
+}
+
+type Message_LagProof struct {
+	// A header of that committee. If it has handed over: the handover, the next committee, and a header of that.
+	LagProof *SyncResponse `protobuf:"bytes,91,opt,name=lag_proof,json=lagProof,proto3,oneof"`
 }
 
 func (*Message_Status) isMessage_Body() {}
@@ -609,6 +640,10 @@ func (*Message_Absent) isMessage_Body() {}
 func (*Message_LateVotesRequest) isMessage_Body() {}
 
 func (*Message_LateVotesAnswer) isMessage_Body() {}
+
+func (*Message_LagProofRequest) isMessage_Body() {}
+
+func (*Message_LagProof) isMessage_Body() {}
 
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -815,6 +850,8 @@ type SigningStatus struct {
 	IsRestarting   bool   `protobuf:"varint,8,opt,name=is_restarting,json=isRestarting,proto3" json:"is_restarting,omitempty"`
 	// The sender is a member whose height may have gone back.
 	MayLackRounds bool `protobuf:"varint,9,opt,name=may_lack_rounds,json=mayLackRounds,proto3" json:"may_lack_rounds,omitempty"`
+	// The sender holds a lag proof beyond the child of its tip.
+	HasLagProof   bool `protobuf:"varint,15,opt,name=has_lag_proof,json=hasLagProof,proto3" json:"has_lag_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -908,6 +945,13 @@ func (x *SigningStatus) GetIsRestarting() bool {
 func (x *SigningStatus) GetMayLackRounds() bool {
 	if x != nil {
 		return x.MayLackRounds
+	}
+	return false
+}
+
+func (x *SigningStatus) GetHasLagProof() bool {
+	if x != nil {
+		return x.HasLagProof
 	}
 	return false
 }
@@ -1348,7 +1392,9 @@ type SyncRequest struct {
 	// The committee that the requester's tip names, where the handovers of a jump start.
 	NextCommitteeHash []byte `protobuf:"bytes,10,opt,name=next_committee_hash,json=nextCommitteeHash,proto3" json:"next_committee_hash,omitempty"`
 	// The sender has answered that it lacks the next round. If it still does, the requester considers a jump without a proof too.
-	IsFallback    bool `protobuf:"varint,12,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
+	IsFallback bool `protobuf:"varint,12,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`
+	// With is_fallback, the requester's tip, if a restart may have dropped it. A jump can then lead to a lower height too.
+	TipHash       []byte `protobuf:"bytes,20,opt,name=tip_hash,json=tipHash,proto3" json:"tip_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1491,6 +1537,13 @@ func (x *SyncRequest) GetIsFallback() bool {
 	return false
 }
 
+func (x *SyncRequest) GetTipHash() []byte {
+	if x != nil {
+		return x.TipHash
+	}
+	return nil
+}
+
 type isSyncRequest_Query interface {
 	isSyncRequest_Query()
 }
@@ -1538,6 +1591,7 @@ type SyncResponse struct {
 	IsRepair   bool     `protobuf:"varint,3,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
 	RequestId  uint64   `protobuf:"varint,15,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Handovers or first headers of incarnations, each encoded as a chain.Round without results.
+	// A fallback request can get handovers and one later header without any round. The next request continues after those handovers.
 	Headers [][]byte `protobuf:"bytes,4,rep,name=headers,proto3" json:"headers,omitempty"`
 	// An encoded chain.HistoryWindow.
 	HistoryWindow []byte `protobuf:"bytes,5,opt,name=history_window,json=historyWindow,proto3" json:"history_window,omitempty"`
@@ -2746,7 +2800,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0eoracle.wire.v2\"\xe2\r\n" +
+	"wire.proto\x12\x0eoracle.wire.v2\"\xcd\x0e\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\vincarnation\x18\x18 \x01(\x04R\vincarnation\x120\n" +
@@ -2784,7 +2838,9 @@ const file_wire_proto_rawDesc = "" +
 	"\tproposals\x18< \x01(\fH\x00R\tproposals\x12\x18\n" +
 	"\x06absent\x18( \x01(\fH\x00R\x06absent\x12.\n" +
 	"\x12late_votes_request\x18F \x01(\bH\x00R\x10lateVotesRequest\x12I\n" +
-	"\x11late_votes_answer\x18G \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\x0flateVotesAnswerB\x06\n" +
+	"\x11late_votes_answer\x18G \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\x0flateVotesAnswer\x12,\n" +
+	"\x11lag_proof_request\x18Z \x01(\fH\x00R\x0flagProofRequest\x12;\n" +
+	"\tlag_proof\x18[ \x01(\v2\x1c.oracle.wire.v2.SyncResponseH\x00R\blagProofB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
 	"J\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xad\x03\n" +
 	"\x06Status\x12\x12\n" +
@@ -2804,7 +2860,7 @@ const file_wire_proto_rawDesc = "" +
 	"\vClockAnswer\x12&\n" +
 	"\x0frequest_time_ms\x18\x01 \x01(\x03R\rrequestTimeMs\x12 \n" +
 	"\fwall_time_ms\x18\x02 \x01(\x03R\n" +
-	"wallTimeMs\"\xd0\x02\n" +
+	"wallTimeMs\"\xf4\x02\n" +
 	"\rSigningStatus\x12#\n" +
 	"\rcommittee_tag\x18\x01 \x01(\x06R\fcommitteeTag\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x04R\x05fence\x12#\n" +
@@ -2815,7 +2871,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x11requested_restart\x18\x06 \x01(\x04R\x10requestedRestart\x12'\n" +
 	"\x0fentered_restart\x18\a \x01(\x04R\x0eenteredRestart\x12#\n" +
 	"\ris_restarting\x18\b \x01(\bR\fisRestarting\x12&\n" +
-	"\x0fmay_lack_rounds\x18\t \x01(\bR\rmayLackRounds\"s\n" +
+	"\x0fmay_lack_rounds\x18\t \x01(\bR\rmayLackRounds\x12\"\n" +
+	"\rhas_lag_proof\x18\x0f \x01(\bR\vhasLagProof\"s\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\fR\amembers\x12\x18\n" +
@@ -2848,7 +2905,7 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"block_hash\x18\x03 \x01(\fR\tblockHash\x12\x18\n" +
 	"\asigners\x18\x04 \x01(\fR\asigners\x12\x16\n" +
-	"\x06shares\x18\x05 \x01(\fR\x06shares\"\xfb\x03\n" +
+	"\x06shares\x18\x05 \x01(\fR\x06shares\"\x96\x04\n" +
 	"\vSyncRequest\x12)\n" +
 	"\x10with_transcripts\x18\x01 \x01(\bR\x0fwithTranscripts\x12\x1b\n" +
 	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12\x1d\n" +
@@ -2867,7 +2924,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x13next_committee_hash\x18\n" +
 	" \x01(\fR\x11nextCommitteeHash\x12\x1f\n" +
 	"\vis_fallback\x18\f \x01(\bR\n" +
-	"isFallbackB\a\n" +
+	"isFallback\x12\x19\n" +
+	"\btip_hash\x18\x14 \x01(\fR\atipHashB\a\n" +
 	"\x05query\"\xa9\x02\n" +
 	"\fSyncResponse\x123\n" +
 	"\x06rounds\x18\x01 \x03(\v2\x1b.oracle.wire.v2.SyncedRoundR\x06rounds\x12\x1e\n" +
@@ -3032,34 +3090,35 @@ var file_wire_proto_depIdxs = []int32{
 	20, // 16: oracle.wire.v2.Message.base_votes:type_name -> oracle.wire.v2.BaseVotes
 	2,  // 17: oracle.wire.v2.Message.clock_answer:type_name -> oracle.wire.v2.ClockAnswer
 	8,  // 18: oracle.wire.v2.Message.late_votes_answer:type_name -> oracle.wire.v2.Certificate
-	3,  // 19: oracle.wire.v2.Status.signing:type_name -> oracle.wire.v2.SigningStatus
-	4,  // 20: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
-	12, // 21: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
-	15, // 22: oracle.wire.v2.RestartMessage.entry:type_name -> oracle.wire.v2.Ballot
-	7,  // 23: oracle.wire.v2.RestartMessage.vote:type_name -> oracle.wire.v2.Vote
-	8,  // 24: oracle.wire.v2.RestartMessage.certificate:type_name -> oracle.wire.v2.Certificate
-	16, // 25: oracle.wire.v2.RestartMessage.proposal:type_name -> oracle.wire.v2.RestartProposal
-	17, // 26: oracle.wire.v2.RestartMessage.ballot_request:type_name -> oracle.wire.v2.BallotRequest
-	18, // 27: oracle.wire.v2.RestartMessage.ballot_proof:type_name -> oracle.wire.v2.BallotProof
-	15, // 28: oracle.wire.v2.RestartProposal.ballot:type_name -> oracle.wire.v2.Ballot
-	15, // 29: oracle.wire.v2.BallotProof.ballot:type_name -> oracle.wire.v2.Ballot
-	8,  // 30: oracle.wire.v2.BallotProof.certificate:type_name -> oracle.wire.v2.Certificate
-	22, // 31: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
-	23, // 32: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
-	4,  // 33: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
-	4,  // 34: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
-	7,  // 35: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
-	8,  // 36: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
-	18, // 37: oracle.wire.v2.Record.ballot:type_name -> oracle.wire.v2.BallotProof
-	20, // 38: oracle.wire.v2.Record.base_votes:type_name -> oracle.wire.v2.BaseVotes
-	21, // 39: oracle.wire.v2.Record.passed_heights:type_name -> oracle.wire.v2.PassedHeights
-	7,  // 40: oracle.wire.v2.PassedHeights.votes:type_name -> oracle.wire.v2.Vote
-	18, // 41: oracle.wire.v2.LogStart.restart_decision:type_name -> oracle.wire.v2.BallotProof
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	11, // 19: oracle.wire.v2.Message.lag_proof:type_name -> oracle.wire.v2.SyncResponse
+	3,  // 20: oracle.wire.v2.Status.signing:type_name -> oracle.wire.v2.SigningStatus
+	4,  // 21: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
+	12, // 22: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
+	15, // 23: oracle.wire.v2.RestartMessage.entry:type_name -> oracle.wire.v2.Ballot
+	7,  // 24: oracle.wire.v2.RestartMessage.vote:type_name -> oracle.wire.v2.Vote
+	8,  // 25: oracle.wire.v2.RestartMessage.certificate:type_name -> oracle.wire.v2.Certificate
+	16, // 26: oracle.wire.v2.RestartMessage.proposal:type_name -> oracle.wire.v2.RestartProposal
+	17, // 27: oracle.wire.v2.RestartMessage.ballot_request:type_name -> oracle.wire.v2.BallotRequest
+	18, // 28: oracle.wire.v2.RestartMessage.ballot_proof:type_name -> oracle.wire.v2.BallotProof
+	15, // 29: oracle.wire.v2.RestartProposal.ballot:type_name -> oracle.wire.v2.Ballot
+	15, // 30: oracle.wire.v2.BallotProof.ballot:type_name -> oracle.wire.v2.Ballot
+	8,  // 31: oracle.wire.v2.BallotProof.certificate:type_name -> oracle.wire.v2.Certificate
+	22, // 32: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
+	23, // 33: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
+	4,  // 34: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
+	4,  // 35: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
+	7,  // 36: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
+	8,  // 37: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
+	18, // 38: oracle.wire.v2.Record.ballot:type_name -> oracle.wire.v2.BallotProof
+	20, // 39: oracle.wire.v2.Record.base_votes:type_name -> oracle.wire.v2.BaseVotes
+	21, // 40: oracle.wire.v2.Record.passed_heights:type_name -> oracle.wire.v2.PassedHeights
+	7,  // 41: oracle.wire.v2.PassedHeights.votes:type_name -> oracle.wire.v2.Vote
+	18, // 42: oracle.wire.v2.LogStart.restart_decision:type_name -> oracle.wire.v2.BallotProof
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -3099,6 +3158,8 @@ func file_wire_proto_init() {
 		(*Message_Absent)(nil),
 		(*Message_LateVotesRequest)(nil),
 		(*Message_LateVotesAnswer)(nil),
+		(*Message_LagProofRequest)(nil),
+		(*Message_LagProof)(nil),
 	}
 	file_wire_proto_msgTypes[10].OneofWrappers = []any{
 		(*SyncRequest_LastRoundCount)(nil),

@@ -15,6 +15,8 @@ const (
 	MinJumpRounds = 128
 	// MinFallbackRounds replaces it if members of quorum weight lack the next round.
 	MinFallbackRounds = 2
+	// MinBranchJumpHeight is the lowest target of a jump from a branch that a restart may have dropped.
+	MinBranchJumpHeight = 2 * MinFallbackRounds
 )
 
 // Jump leads from a tip to a much later round, without the rounds in between.
@@ -27,17 +29,47 @@ type Jump struct {
 	IsUnproven bool
 }
 
+// GetFirstHeader returns the header that the committee of the tip has signed.
+func (j *Jump) GetFirstHeader() *chain.Header {
+	if len(j.Handovers) > 0 {
+		return &j.Handovers[0].Header
+	}
+	return &j.Round.Header
+}
+
+// findPredecessor returns the header that first must be able to descend from. That is the tip, unless first follows a restart that
+// may have dropped the tip. Then only the tip's committee is known, and first can have any height.
+func (c Chain) findPredecessor(first *chain.Header) *chain.Header {
+	tip := c.Tip.Header
+	if first.Incarnation <= c.Tip.Incarnation || !first.Supersedes(tip) {
+		return tip
+	}
+	return &chain.Header{NetworkID: tip.NetworkID, NextCommitteeHash: tip.NextCommitteeHash}
+}
+
 // JumpRange holds the lowest and the highest height to which a node jumps. The zero value contains no round.
 type JumpRange struct{ MinHeight, MaxHeight uint64 }
 
 // NewJumpRange returns the targets that are at least minRoundCount rounds after tipHeight. No jump passes checkpointHeight,
 // whose round the node must compare. None starts at genesis, since a store counts the rounds before its first as pruned.
 func NewJumpRange(tipHeight, checkpointHeight, minRoundCount uint64) JumpRange {
+	if tipHeight == 0 {
+		return JumpRange{}
+	}
+	return newRange(tipHeight, checkpointHeight, minRoundCount)
+}
+
+// NewFallbackRange returns the targets of a node whose peers lack the round after tipHeight, which may be 0.
+func NewFallbackRange(tipHeight, checkpointHeight uint64) JumpRange {
+	return newRange(tipHeight, checkpointHeight, MinFallbackRounds)
+}
+
+func newRange(tipHeight, checkpointHeight, minRoundCount uint64) JumpRange {
 	targets := JumpRange{tipHeight + 2*minRoundCount, math.MaxUint64}
 	if checkpointHeight > tipHeight {
 		targets.MaxHeight = checkpointHeight
 	}
-	if tipHeight == 0 || targets.MinHeight > targets.MaxHeight {
+	if targets.MinHeight > targets.MaxHeight {
 		return JumpRange{}
 	}
 	return targets
@@ -92,13 +124,10 @@ func (j *Jump) VerifyRound(verifier chain.Verifier, tip *chain.Header, getCommit
 }
 
 // verifyJump checks a jump that answers a request for height. The result is empty if the tip has moved since that request.
-func (c Chain) verifyJump(response *wire.SyncResponse, decoded *Response, height uint64) (result Result, err error) {
+func (c Chain) verifyJump(response *wire.SyncResponse, decoded *Response, height uint64) (_ Result, err error) {
 	tip, jump := c.Tip.Header, &Jump{Round: decoded.Rounds[0], IsUnproven: response.GetIsUnprovenJump()}
 	if height != tip.Height+2 {
 		return Result{}, nil
-	}
-	if !c.JumpRange.Contains(jump.Round) || c.isDropped(jump.Round) {
-		return Result{}, fmt.Errorf("round %d is no target of a jump from height %d", jump.Round.Header.Round, tip.Height)
 	}
 	if !jump.IsUnproven {
 		jump.Proof, err = decodeJumpProof(response.GetJumpProof())
@@ -108,14 +137,25 @@ func (c Chain) verifyJump(response *wire.SyncResponse, decoded *Response, height
 	if err != nil {
 		return Result{}, err
 	}
-	if jump.Handovers, err = DecodeHeaders(response); err != nil {
+	handovers, err := DecodeHeaders(response)
+	if err != nil {
 		return Result{}, err
 	}
 
+	jump.Handovers = slices.Concat(c.Succession.Handovers, handovers)
+	targets, first := c.JumpRange, jump.GetFirstHeader()
+	if predecessor := c.findPredecessor(first); jump.IsUnproven && predecessor != tip {
+		tip, targets.MinHeight = predecessor, MinBranchJumpHeight
+	}
+	if !targets.Contains(jump.Round) || c.isDropped(jump.Round) || first.Height <= tip.Height {
+		return Result{}, fmt.Errorf("round %d is no target of a jump from height %d", jump.Round.Header.Round, c.Tip.Header.Height)
+	}
+
 	getCommittee := func(hash chain.Hash) (*chain.Committee, error) { return c.findCommittee(decoded, hash) }
-	if err := VerifyHandovers(c.Verifier, tip, jump.Handovers, getCommittee); err != nil {
+	if err := VerifyHandovers(c.Verifier, c.Succession.GetLastHeader(tip), handovers, getCommittee); err != nil {
 		return Result{}, err
 	}
+	succession := c.Succession.extend(handovers, getCommittee)
 	if err := jump.VerifyRound(c.Verifier, tip, getCommittee); err != nil {
 		return Result{}, err
 	}
@@ -124,12 +164,7 @@ func (c Chain) verifyJump(response *wire.SyncResponse, decoded *Response, height
 		return Result{}, err
 	}
 	pending, _ := getCommittee(jump.Round.Header.PendingCommitteeHash) // A missing one is fetched later.
-	result = Result{Rounds: []Round{{Round: jump.Round, Next: next, Pending: pending}}, Jump: jump}
-	for _, handover := range jump.Handovers {
-		committee, _ := getCommittee(handover.NextCommitteeHash) // It has verified the next header.
-		result.JumpCommittees = append(result.JumpCommittees, committee)
-	}
-	return result, nil
+	return Result{Rounds: []Round{{Round: jump.Round, Next: next, Pending: pending}}, Jump: jump, Succession: succession}, nil
 }
 
 func decodeJumpProof(encoded []byte) (proof chain.HistoryProof, _ error) {
@@ -162,9 +197,15 @@ func verifyInNextTerm(
 	if err != nil {
 		return nil, err
 	}
-	claim, err := header.LinkClaim(last.NetworkID, committee, certificate)
+	return committee, verifyLink(verifier, last.NetworkID, committee, header, certificate)
+}
+
+func verifyLink(
+	verifier chain.Verifier, networkID chain.Hash, committee *chain.Committee, header *chain.Header, certificate *chain.Certificate,
+) error {
+	claim, err := header.LinkClaim(networkID, committee, certificate)
 	if err == nil && !verifier.VerifyClaims(claim) {
 		err = fmt.Errorf("certificate of round %d: %w", header.Round, chain.ErrInvalidSignature)
 	}
-	return committee, err
+	return err
 }

@@ -89,7 +89,7 @@ func TestJumpPassesHandoversWithTheirCommittees(t *testing.T) {
 	require.Equal(t, f.target.Encode(), result.Rounds[0].Round.Encode())
 	require.Same(t, result.Rounds[0].Round, result.Jump.Round)
 	require.Len(t, result.Jump.Handovers, 2)
-	actual := append(slices.Clone(result.JumpCommittees), result.Rounds[0].Next, result.Rounds[0].Pending)
+	actual := append(slices.Clone(result.Succession.Committees), result.Rounds[0].Next, result.Rounds[0].Pending)
 	require.Len(t, actual, 4)
 	for index, expected := range []*chain.Committee{f.committees[0], f.committees[1], f.committees[1], f.committees[2]} {
 		require.Equal(t, expected.Hash(), actual[index].Hash())

@@ -40,8 +40,12 @@ func DecodeResponse(response *wire.SyncResponse, height uint64) (*Response, erro
 		return nil, fmt.Errorf("sync response starts at height %d, expected %d", rounds[0].Header.Height, height)
 	}
 
+	return wrapResponse(response, rounds), nil
+}
+
+func wrapResponse(response *wire.SyncResponse, rounds []*chain.Round) *Response {
 	getCommittees := sync.OnceValue(func() []*chain.Committee { return decodeCommittees(response.GetCommittees()) })
-	return &Response{Rounds: rounds, GetCommittees: getCommittees}, nil
+	return &Response{Rounds: rounds, GetCommittees: getCommittees}
 }
 
 // DecodeHeaders decodes the handovers or restarts of response.
@@ -88,6 +92,8 @@ type Chain struct {
 	JumpRange    JumpRange
 	// AcceptsUnprovenJump lets a Result have a Jump with IsUnproven.
 	AcceptsUnprovenJump bool
+	// Succession follows Tip. The handovers of a jump continue it.
+	Succession Succession
 }
 
 // Round is a verified successor. Transcript and Pending are nil if the response lacks them.
@@ -102,14 +108,21 @@ type Result struct {
 	// Rounds extend the tip, or are the one round of Jump.
 	Rounds []Round
 	Jump   *Jump
-	// JumpCommittees are those that the handovers of Jump activate.
-	JumpCommittees []*chain.Committee
+	// Succession has the handovers of Jump. Without Rounds, it is the part of a jump that fits into one response.
+	Succession Succession
 	// Fork has a valid certificate, and contradicts the tip.
 	Fork *chain.Round
 }
 
 // VerifyResponse checks the answer to a request for height. A Result with a Fork comes with the contradiction as its error.
 func (c Chain) VerifyResponse(response *wire.SyncResponse, height uint64) (Result, error) {
+	if IsSuccession(response) && c.AcceptsUnprovenJump {
+		succession, err := c.verifySuccession(response)
+		if err != nil {
+			return Result{}, err
+		}
+		return Result{Succession: succession}, nil
+	}
 	decoded, err := DecodeResponse(response, height)
 	if err != nil {
 		return Result{}, err
@@ -164,6 +177,9 @@ func (c Chain) isDropped(successor *chain.Round) bool {
 // findCommittee prefers a held document, so that response is decoded only for a new one.
 func (c Chain) findCommittee(response *Response, hash chain.Hash) (*chain.Committee, error) {
 	committee := c.GetCommittee(hash)
+	if held := c.Succession.Committees; len(held) > 0 && held[len(held)-1].Hash() == hash {
+		committee = held[len(held)-1]
+	}
 	if committee == nil && !hash.IsZero() {
 		committee = response.FindCommittee(hash)
 	}

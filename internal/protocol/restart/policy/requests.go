@@ -15,8 +15,6 @@ const (
 	maxTimeoutShift = 6
 	// maxHoldShift is how often the time between two own requests doubles.
 	maxHoldShift = 3
-	// connectRetransmissions intervals after its start, a process has connected to every reachable member.
-	connectRetransmissions = 2
 )
 
 // Situation is what requests depend on.
@@ -27,6 +25,7 @@ type Situation struct {
 	Stamp uint64
 	// Own is this member's status.
 	Own *wire.SigningStatus
+	Lag Lag
 }
 
 // getStatus returns the status of member if it is connected and has the same committee, or nil.
@@ -104,7 +103,9 @@ type Requester struct {
 	Requested uint64
 
 	// requestedAt is when Requested last rose, or this member entered a restart.
-	startedAt, requestedAt time.Duration
+	requestedAt time.Duration
+	// connectedSince is the start of the current interval with a connected quorum, and aheadSince the first lag proof for the tip, or 0.
+	connectedSince, aheadSince time.Duration
 	// The tip has had tipHeight and tipIncarnation since tipChangedAt.
 	tipHeight, tipIncarnation uint64
 	tipChangedAt              time.Duration
@@ -131,6 +132,8 @@ type Clock struct {
 // Advance updates Requested, and returns the restart to enter now, or 0.
 func (r *Requester) Advance(s Situation, clock Clock) uint64 {
 	r.observeTip(s)
+	r.observeConnections(s)
+	r.observeLag(s)
 	minRestart := s.Own.GetMinRestart()
 	if minRestart == 0 || r.Requested < minRestart || r.Requested > clock.Horizon {
 		r.Requested = 0
@@ -150,7 +153,7 @@ func (r *Requester) Advance(s Situation, clock Clock) uint64 {
 	}
 
 	restart := r.findRequested(s, s.Members.Committee.IsQuorum)
-	if restart < minRestart || restart > clock.Horizon {
+	if restart < minRestart || restart > clock.Horizon || s.Lag.IsHandoverProven {
 		r.quorumAt = 0
 		return 0
 	}
@@ -159,7 +162,8 @@ func (r *Requester) Advance(s Situation, clock Clock) uint64 {
 		r.quorumAt = r.enteredQuorumAt
 	}
 	s.Members.Clock.SetOnce(&r.quorumAt)
-	enterAt := r.findEnterTime(s)
+	// The rounds of every reachable node come first, so that the entry protects them.
+	enterAt := r.findDiscoveryEnd(s, restart, r.quorumAt)
 	s.Members.Clock.ScheduleAt(enterAt)
 	if !s.Members.Clock.HasReached(enterAt) {
 		return 0
@@ -172,7 +176,6 @@ func (r *Requester) Advance(s Situation, clock Clock) uint64 {
 }
 
 func (r *Requester) observeTip(s Situation) {
-	s.Members.Clock.SetOnce(&r.startedAt)
 	if r.tipHeight == s.Tip.Header.Height && r.tipIncarnation == s.Tip.Incarnation {
 		return
 	}
@@ -181,7 +184,7 @@ func (r *Requester) observeTip(s Situation) {
 		r.restartCount, r.timeoutCounts = 0, nil
 	}
 	r.tipHeight, r.tipIncarnation = s.Tip.Header.Height, s.Tip.Incarnation
-	r.tipChangedAt, r.stalledSince = s.Members.Clock.Now, 0
+	r.tipChangedAt, r.stalledSince, r.aheadSince = s.Members.Clock.Now, 0, 0
 }
 
 // requestIfStalled requests the newest due round if the open instance has no quorum of signers. Faulty members can
@@ -287,21 +290,6 @@ func (r *Requester) findRequested(s Situation, isEnough func(weight uint64) bool
 		return 0
 	}
 	return uint64(-negated)
-}
-
-// findEnterTime lets this member fetch the rounds of every reachable peer first, so that its entry protects them.
-func (r *Requester) findEnterTime(s Situation) (enterAt time.Duration) {
-	for member := range s.Members.Peers {
-		if s.getStatus(member) == nil {
-			enterAt = r.startedAt + connectRetransmissions*s.Members.Timing.Retransmission
-		}
-	}
-	for _, p := range s.Members.List {
-		if p.IsInMesh && s.isAhead(p) {
-			return max(enterAt, max(r.quorumAt, r.tipChangedAt)+s.Members.GetStallTimeout())
-		}
-	}
-	return enterAt
 }
 
 // GetFetchDeadline returns until when the entered restart waits for the proof of a higher entry. Each fetched round extends it.

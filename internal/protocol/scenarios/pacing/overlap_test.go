@@ -10,6 +10,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/restart/policy"
 	"github.com/pico-markets/oracle/internal/protocol/scenarios"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -75,7 +76,12 @@ func TestOutageWithRoundsInFlightEndsWithinTwoSeconds(t *testing.T) {
 			config := newOverlapConfig(13, 500*time.Millisecond, 70)
 			fault.At, fault.Duration = startAt, duration
 			config.Faults = []sim.Fault{fault}
-			scenarios.RequirePricedRounds(t, scenarios.RunAttack(t, config), uint64((startAt+duration+2*time.Second)/config.Period),
+			resumeDelay := 2 * time.Second
+			// A handover may have been due during the outage, so new processes first look for a node that knows of it.
+			if _, isCrash := fault.Effect.(sim.Crash); isCrash {
+				resumeDelay = policy.DiscoveryTimeout + config.Period
+			}
+			scenarios.RequirePricedRounds(t, scenarios.RunAttack(t, config), uint64((startAt+duration+resumeDelay)/config.Period),
 				config.Rounds)
 		})
 	}

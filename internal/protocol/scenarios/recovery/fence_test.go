@@ -9,6 +9,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/restart/policy"
 	"github.com/pico-markets/oracle/internal/protocol/scenarios"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -68,8 +69,8 @@ func TestPowerLossResumesWithTheFirstDueRound(t *testing.T) {
 	}
 }
 
-// The quorum waits 2 s for the absent member. The rounds that are due meanwhile are sampled late, within their deadline.
-func TestPowerLossBesideAnAbsentMemberResumesWithTheFirstDueRound(t *testing.T) {
+// The quorum waits for the absent member, and loses the rounds that are due meanwhile.
+func TestPowerLossBesideAnAbsentMemberResumesAfterTheDiscovery(t *testing.T) {
 	t.Parallel()
 	const startedCount = 3
 	for _, testPeriod := range []time.Duration{500 * time.Millisecond, time.Second} {
@@ -81,7 +82,7 @@ func TestPowerLossBesideAnAbsentMemberResumesWithTheFirstDueRound(t *testing.T) 
 					{At: lostAt, Duration: downtime, Nodes: sim.ListNodes(0, startedCount), Effect: sim.Crash{IsSilent: true}},
 					{At: lostAt, Nodes: []int{startedCount}, Effect: sim.Crash{IsSilent: true}},
 				}
-				requireRoundsFrom(t, &config, scenarios.RunAttack(t, &config), lostAt+downtime+connectTime+lead, startedCount)
+				requireRoundsFrom(t, &config, scenarios.RunAttack(t, &config), lostAt+downtime+policy.DiscoveryTimeout+lead, startedCount)
 			})
 		}
 	}
@@ -172,7 +173,12 @@ func TestSnapshotsOfAnyShareGiveOneValuePerRound(t *testing.T) {
 					config.Faults = []sim.Fault{{At: snapshotAt, Duration: time.Second, Nodes: sim.ListNodes(0, count), Effect: crash}}
 					result := scenarios.RunAttack(t, &config)
 					require.Equal(t, count, result.DiskFaultCount)
-					requireRoundsFrom(t, &config, result, snapshotAt+delay+time.Second+connectTime+lead+time.Second, memberCount)
+					resumeDelay := connectTime + time.Second
+					// No member can then rule out a handover.
+					if count == memberCount && testPeriod < policy.DiscoveryTimeout {
+						resumeDelay = policy.DiscoveryTimeout
+					}
+					requireRoundsFrom(t, &config, result, snapshotAt+delay+time.Second+resumeDelay+lead, memberCount)
 					// One reachable holder keeps the rounds in the chain.
 					require.Equal(t, count == memberCount, len(result.Orphans) > 0)
 				})

@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/restart/policy"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// discoveryInterval spaces the requests to one peer or gateway.
+const discoveryInterval = time.Second
+
+// discovery is the search of a fenced member for rounds that an old disk lacks, at nodes that may have no other use for it.
+type discovery struct {
+	// proof is the last verified lag proof, or nil.
+	proof *verification.LagProof
+	// gatewayRounds has the latest round that each gateway has claimed, by its index.
+	gatewayRounds map[int]uint64
+	// The first requests wait for a connected quorum until startAt, because most members can then tell that they are only behind.
+	startAt, nextGatewayRequestAt time.Duration
+	// hasEnded never returns to false.
+	hasEnded bool
+}
+
+func (r *Replica) isLagProven() bool { return r.discovery.proof.IsBeyondChild(&r.tip) }
+
+// isHandoverProven reports whether the tip's committee has retired, so that a restart of it would fork the chain.
+func (r *Replica) isHandoverProven() bool { return r.isLagProven() && r.discovery.proof.HasHandover() }
+
+func (r *Replica) getLag() policy.Lag {
+	lag := policy.Lag{
+		IsProven: r.isLagProven(), IsHandoverProven: r.isHandoverProven(),
+		IsGatewayPending: len(r.discovery.gatewayRounds) < r.config.GatewayCount,
+	}
+	for _, round := range r.discovery.gatewayRounds {
+		lag.IsGatewayAhead = lag.IsGatewayAhead || round >= r.tip.MinRound()
+	}
+	return lag
+}
+
+// advanceDiscovery follows advanceRestart. If members of W/3 are ahead, the others cannot restart without them, and need no proof.
+func (r *Replica) advanceDiscovery() {
+	d := &r.discovery
+	if r.getOpenFence(r.signing.GetFence(r.tip.Committee)) == 0 {
+		d.hasEnded = true
+		clear(d.gatewayRounds)
+		return
+	}
+	situation, requester := r.getSituation(), &r.restarts.requester
+	d.hasEnded = d.hasEnded || requester.HasDiscoveryEnded(situation)
+	if d.startAt == 0 {
+		d.startAt = r.clock.Now + discoveryInterval
+	}
+	r.clock.ScheduleAt(d.startAt)
+	if r.members.Self < 0 || r.isBehind() || !requester.HasConnectedQuorum() && !r.clock.HasReached(d.startAt) {
+		return
+	}
+	if !situation.Lag.IsHandoverProven {
+		r.requestLagProofs()
+	}
+	if r.config.GatewayCount > 0 && (requester.Requested != 0 || !situation.HasCurrentThird()) {
+		r.askGateways()
+	}
+}
+
+// requestLagProofs asks every connected peer that claims to be ahead, in the mesh or not.
+func (r *Replica) requestLagProofs() {
+	committeeHash, child := r.tip.Committee.Hash(), position{r.tip.Incarnation, r.tip.SealHeight() + heightsPerRound + 1}
+	for _, p := range r.peers.List {
+		if !p.IsConnected || !(position{p.Incarnation, p.Height}).exceeds(child) && !p.Status.GetSigning().GetHasLagProof() {
+			continue
+		}
+		if r.clock.HasReached(p.LagProofAllowedAt) {
+			p.IsLagProofRequested, p.LagProofAllowedAt = true, r.clock.Now+discoveryInterval
+			r.peers.Send(p, &wire.Message{Height: r.current.number, Body: &wire.Message_LagProofRequest{LagProofRequest: committeeHash[:]}})
+		}
+		r.clock.ScheduleAt(p.LagProofAllowedAt)
+	}
+}
+
+// answerLagProofRequest reads the store only once the scheduler has released the answer, which bounds that work for all peers together.
+func (r *Replica) answerLagProofRequest(p *peers.Peer, committeeHash []byte) {
+	if len(committeeHash) != len(chain.Hash{}) {
+		r.reportDrop(wire.DropMalformed)
+		return
+	}
+	if !r.peers.Admit(p, peers.ReplyLagProof) {
+		return
+	}
+	r.peers.Schedule(p, peers.Transfer{Kind: peers.TransferLagProof, Send: func() {
+		if proof := r.findLagProof(chain.Hash(committeeHash)); proof != nil {
+			r.peers.Send(p, &wire.Message{Height: r.current.number, Body: &wire.Message_LagProof{LagProof: proof}})
+		}
+	}})
+}
+
+// findLagProof returns nil at genesis. A member passes its own proof on, since it may be the only one that has reached the holder.
+func (r *Replica) findLagProof(committeeHash chain.Hash) *wire.SyncResponse {
+	switch {
+	case r.isLagProven() && committeeHash == r.tip.Committee.Hash():
+		return r.discovery.proof.Message
+	case r.tipRound == nil:
+		return nil
+	default:
+		return blocksync.BuildLagProof(r.config.History, r.tipRound, committeeHash)
+	}
+}
+
+func (r *Replica) receiveLagProof(p *peers.Peer, message *wire.SyncResponse) {
+	if !p.IsLagProofRequested {
+		r.reportDrop(wire.DropUnsolicited)
+		return
+	}
+	p.IsLagProofRequested = false
+	if err := r.adoptLagProof(message); err != nil {
+		p.LagProofAllowedAt = r.clock.Now + proofForgeryDelay
+		r.reportDrop(wire.DropInvalid)
+	}
+}
+
+// adoptLagProof verifies message only if it shows more than the proof that is held.
+func (r *Replica) adoptLagProof(message *wire.SyncResponse) error {
+	proof, err := verification.DecodeLagProof(message)
+	if err != nil || !proof.IsBeyondChild(&r.tip) || r.isHandoverProven() || r.isLagProven() && !proof.HasHandover() {
+		return err
+	}
+	if err := r.getKnownChain().VerifyLagProof(proof); err != nil {
+		return err
+	}
+	r.discovery.proof = proof
+	if proof.HasHandover() {
+		r.output.HandoverProof = proof.Message
+	}
+	return nil
+}
+
+// loadHandoverProof restores the proof of an earlier process. One of another committee has no effect.
+func (r *Replica) loadHandoverProof() {
+	if r.config.HandoverProof != nil {
+		_ = r.adoptLagProof(r.config.HandoverProof) // The peers can supply a damaged proof again.
+		r.output.HandoverProof = nil
+	}
+}
+
+func (r *Replica) askGateways() {
+	d := &r.discovery
+	if r.clock.HasReached(d.nextGatewayRequestAt) {
+		d.nextGatewayRequestAt = r.clock.Now + discoveryInterval
+		r.output.GatewayRequest = new(r.syncClient.NewGatewayRequest(r.tip.Header))
+	}
+	r.clock.ScheduleAt(d.nextGatewayRequestAt)
+}
+
+// ReceiveGatewayAnswer implements Machine.
+func (r *Replica) ReceiveGatewayAnswer(now Instant, answer *blocksync.GatewayAnswer) {
+	r.setTime(now)
+	d := &r.discovery
+	if d.gatewayRounds == nil {
+		d.gatewayRounds = map[int]uint64{}
+	}
+	d.gatewayRounds[answer.GatewayIndex] = answer.LatestRound
+	if verification.IsSuccession(answer.Response) {
+		_ = r.adoptLagProof(answer.Response) // ReceiveFromGateway fails for the same reason.
+	}
+
+	r.updateJumpRanges()
+	result, err := r.syncClient.ReceiveFromGateway(answer, r.getKnownChain())
+	if err != nil {
+		r.reportDrop(wire.DropInvalid)
+	} else if len(result.Rounds)+len(result.Succession.Handovers) > 0 {
+		d.nextGatewayRequestAt = r.clock.Now
+	}
+	r.applySyncResult(result)
+}
+
+// explainLag returns "" unless a lag is proven.
+func (r *Replica) explainLag() string {
+	if !r.isLagProven() {
+		return ""
+	}
+	proven := &r.discovery.proof.Headers[0]
+	if proven.IsHandover() {
+		return fmt.Sprintf("the committee after round %d has handed over in round %d, so this member enters no restart; "+
+			"if no peer supplies the later rounds, fetch them with `oracle restore`", r.tip.Header.Round, proven.Round)
+	}
+	return fmt.Sprintf("a peer has proven round %d, and this member is fetching the rounds after %d", proven.Round, r.tip.Header.Round)
+}

@@ -1,0 +1,34 @@
+# Catch-up without any particular round (RV1, OP612, OP603, CO313, KN6, HI601b, CL602)
+
+**Problem.** Checkpoints, retentions and lost disks let a peer lack any round but its newest. Each step of the catch-up still needed a particular one:
+the next round, round 1, the round of a handover, or the two rounds around a restart. [Continuing without a link](unlinked-rounds.md) had removed only the first.
+
+**Rule.** A validator needs only a peer's newest round, the handovers and the committees. All three are kept forever, or fetched again.
+
+| Step | It needed | Now |
+|---|---|---|
+| A jump over more handovers than fit into a response | The round of the first handover that did not fit | A response can hold only handovers and one later header. The next request continues after them |
+| The start of an empty validator | Round 1 | A jump to the peer's oldest round |
+| Leaving a dropped branch | The base and the first round of the restart | The peer answers that it lacks them. The node names its tip, and jumps to the peer's newest round, at any height |
+| Following a restart whose base the node has pruned | Round 1, under the keys of the genesis committee | A jump to the base |
+| `/v1/handovers` | The handover's round, unless it preceded every stored one | The store's copy of the header |
+| `/v1/restarts` | The first round of the restart, and its parent | A copy of the first header, which is saved before pruning, and backfilled in each gap |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep each restart's base and first header, and prove restarts from those | Not built for validators. It fails once every disk has lost a restart, which was the open rest of CO313, and the API of a pruned upstream has no base. The jump covers both |
+| An empty validator jumps to the newest round | Not built. A store never fetches the rounds before its first, so one disk would hold the whole history |
+| Keep the verified handovers for each peer | Not built. 256 non-members could each make the node hold every committee. One shared list needs a later header behind each handover, or a faulty sole holder could lead it past every honest tip |
+| Ask again after an empty answer only after 8 s | That exceeded the stall timeout of 5 s, so a restart dropped the rounds first. The fallback request now follows at once |
+
+## Arguments
+
+**Agreement.** The committee of the tip, or a successor by verified handovers, has certified each target. A target can have a lower height only if its incarnation is above the tip's round.
+The stored rounds from its height on are then proven orphans. The round below them is truncated too, because a gap needs one round, and the backfill returns it if it is the parent.
+
+**Progress.** An honest peer in a higher incarnation either proves the restart or says that it lacks it. Requests rotate through all of them, so either a proof arrives or a quorum lacks it.
+
+**A faulty member** can say that it lacks the restart, which counts toward a quorum like its claim to lack a round. It can repeat known handovers, which costs one request in 8 s.
+A source of restarts can omit one from its list, because no header names the incarnation of its parent. Four sources are therefore asked, and their verified headers are merged.

@@ -1,0 +1,11 @@
+# Tests that the discovery has changed
+
+[The discovery](discovery.md) waits 3 s before a restart, by design. These tests required rounds within that wait. Their faults, seeds and other checks are unchanged.
+
+| Test | Before | Now |
+|---|---|---|
+| `TestPowerLossBesideAnAbsentMemberResumesWithTheFirstDueRound`, now `...ResumesAfterTheDiscovery` | Every round that is due 1 s after the start | 3.3 s. With 3 s, two of ten cases fail |
+| `TestSnapshotsOfAnyShareGiveOneValuePerRound` | Every round that is due 2 s after the start | 3.3 s, only if all seven members are rolled back at a period of 1 s |
+| `TestOutageWithRoundsInFlightEndsWithinTwoSeconds` | 2 s after a pause, a partition or a power loss | 3.5 s after the power loss only |
+
+`TestGeneratorDrawsEveryChoice` drew 400,000 rules, and missed one choice once the schema had the new fields. It now draws until it has seen every choice, at most 4 million times, and still fails for a choice that cannot be drawn.
