@@ -29,6 +29,8 @@ Each file records one design decision: the problem, every option with its number
 
 - [Fence and restarts](restarts.md)
 - [What a start still costs](costs-of-a-start.md)
+- [Discovery before a restart](discovery.md)
+- [Catch-up without any particular round](catch-up-without-rounds.md)
 - [Continuing without a link to the stored rounds](unlinked-rounds.md)
 - [A tick bound for every committee](tick-bound.md)
 - [Recovery without file forensics](recovery-without-forensics.md)

@@ -72,8 +72,8 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [KP9](bugs/KP9-exit-after-a-long-outage.md) | a validator exits after an outage of over 14 days | assumption. A halt of 14 days looks like isolation beside leaked keys, so nodes need a new checkpoint. | `TestKnownValidatorExitsAfterAnOutageOfOver14Days` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`) |
 | [KP10](bugs/KP10-halted-handover.md) | a handover halts if the new quorum stops before its first round | assumption. The handover round drops a change whose quorum is not following. A stop after that approval, or a silent one just before it, halts the chain. | `TestChangeToAStoppedQuorumIsDropped` (`internal/protocol/scenarios/sync`) |
 | [KP19](bugs/KP19-copy-replaces-the-original.md) | a copy of a validator replaces a paused or partitioned original | assumption. A key runs in one process at a time. A member with two counts as faulty, because a copy cannot tell a partitioned original from a stopped one. | `TestCopyOfARunningValidatorNeverSigns` (`test/operations`) |
-| [OP122](bugs/OP122-old-copies-ignore-new-members.md) | old copies did not wait for members that joined later | assumption. If a third is rolled back across a handover, a running validator in the committee or the saved addresses of the old disks must know of it. Otherwise both committees publish. | `TestForkRaisesTheAlarmAndIsResolved`, `TestSnapshotsOfAllHomesLoseNoRoundOfTheGateway` (`test/operations`) |
-| [OP235](bugs/OP235-answer-before-queued-votes.md) | an override drops a round that only a paused member's sockets hold | assumption. After an accepted loss, a round stays in the chain only if a responding member or a restore supplies it. Otherwise it is `unknown`, and never gets another value. | `TestAcceptedLossOfTheNewestRoundMakesItAnOrphan` (`test/operations`) |
+| [OP122](bugs/OP122-old-copies-ignore-new-members.md) | old copies did not wait for members that joined later | assumption. If a third is rolled back across a handover, a node that knows of it must be reachable during the [discovery](discovery.md). Otherwise both committees publish. | `TestForkRaisesTheAlarmAndIsResolved`, `TestSnapshotsOfAllHomesLoseNoRoundOfTheGateway` (`test/operations`) |
+| [OP235](bugs/OP235-answer-before-queued-votes.md) | an override drops a round that only a paused member's sockets hold | assumption. After an accepted loss, a round stays in the chain only if a reachable validator, a gateway in `peer.gateways` or a restore supplies it. Otherwise it is `unknown`, and never gets another value. | `TestAcceptedLossOfTheNewestRoundMakesItAnOrphan` (`test/operations`) |
 | [SO61](bugs/SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | assumption. The onset is the same input as a freeze of the other vendors before a move, so that round is not firm. | `TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound` (`internal/feed`) |
 | [SO73](bugs/SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | assumption. A healthy market gives the same input: two quiet books with a new order beside a wrong vendor. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [SO143](bugs/SO143-wrong-vendor-at-a-first-start.md) | a vendor that is wrong from a first start unprices quiet books | assumption. Two vendors that are frozen behind replicas, beside a right one, give the same input. | `TestVendorThatIsWrongFromTheStartEqualsFrozenReplicas` (`internal/feed`) |
@@ -83,6 +83,14 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CO601](bugs/CO601-old-disks-fork-beside-a-checkpoint-member.md) | Old disks forked the chain beside a connected member that knew of the handover (also OP607) | fixed | `TestProvenHandoverEndsAllRestartsOfItsCommittee` (`internal/protocol/replica`) |
+| [CO609](bugs/CO609-saved-addresses-are-not-dialed.md) | Old disks forked the chain, because they never dialed their saved addresses (also OP609) | fixed | `TestConnectedNodeDialsTheFormerPeersThatItNeeds` (`internal/p2p`) |
+| [CO602](bugs/CO602-restart-ignores-pending-members.md) | Old disks restarted before their handshakes with the pending members had ended | fixed | `TestLagProofsDelayARestartOnlyAsFarAsTheyProveALag`, `TestDiscoveryStartsAgainWithEachNewQuorum` (`internal/protocol/replica`) |
+| [OP612](bugs/OP612-jump-fails-after-many-handovers.md) | Old disks forked the chain if the committees since then exceeded one response | fixed | `TestHandoversOfAJumpSpanSeveralResponses` (`internal/protocol/blocksync`) |
+| [OP603](bugs/OP603-acceptance-drops-rounds-of-a-connected-member.md) | An accepted loss dropped the whole history that a connected member held | fixed | `TestEmptyMemberStartsAtTheOldestRoundOfItsPeers` (`internal/node`) |
+| [HI604](bugs/HI604-old-snapshots-serve-a-fresh-regression.md) | Validators on old snapshots served an old round as fresh | fixed | `TestLagProofsDelayARestartOnlyAsFarAsTheyProveALag` (`internal/protocol/replica`) |
+| [KN3](bugs/KN3-old-logs-truncate-rounds-of-a-gateway.md) | Old disks dropped served rounds that a gateway held | fixed | `TestMembersOnOldDisksFetchTheRoundsOfTheirGateway` (`internal/node`), `TestGatewayThatClaimsLaterRoundsDelaysARestartByOneStallTimeout` (`internal/protocol/replica`) |
+| [RV1](bugs/RV1-catch-up-needs-pruned-rounds.md) | A validator truncated its whole chain or stayed on a dropped branch after a retention | fixed | `TestMemberThatHasPrunedTheBaseJumpsToIt`, `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`) |
 | [CL1](bugs/CL1-view-replays-backlog.md) | A TypeScript view replayed its backlog | fixed | "a view skips ..." and "waitForRound reads the socket ..." (`sdk/typescript/test/freshness.test.ts`) |
 | [CL2](bugs/CL2-command-waits-for-lock.md) | A command printed a stale price as fresh after its checkpoint write | fixed | `TestCommandsCheckTheAgeAfterABoundedCheckpointWrite` (`internal/cli`) |
 | [CL3](bugs/CL3-shared-refusal.md) | A published round was reported as not published | fixed | `TestReadOfAPublishedRoundDoesNotShareAnEarlierRefusal` (`client`); "a read of a published round shares no earlier refusal ..." (`sdk/typescript/test/freshness.test.ts`) |
