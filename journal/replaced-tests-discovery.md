@@ -9,3 +9,5 @@
 | `TestOutageWithRoundsInFlightEndsWithinTwoSeconds` | 2 s after a pause, a partition or a power loss | 3.5 s after the power loss only |
 
 `TestGeneratorDrawsEveryChoice` drew 400,000 rules, and missed one choice once the schema had the new fields. It now draws until it has seen every choice, at most 4 million times, and still fails for a choice that cannot be drawn.
+
+`TestStatusNamesWhyNoUpstreamDelivers` required that a gateway stays behind an upstream that lacks its next two rounds. The gateway now jumps, so the test's upstream also lacks a restart, and the same reason is required.

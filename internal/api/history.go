@@ -243,7 +243,7 @@ func (h *committeeHistory) addOldestCommittee(index *termIndex, header *chain.He
 }
 
 func (h *committeeHistory) indexNextTerm(index *termIndex, latest *chain.Header) error {
-	handover, nextHeight, err := h.searchHandover(index, latest.Height)
+	handover, nextHeight, err := h.findHandover(index, latest.Height)
 	if err != nil {
 		return err
 	}

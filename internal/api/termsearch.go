@@ -12,7 +12,18 @@ func isAbsent(err error) bool {
 	return errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrMissing)
 }
 
-// searchHandover returns the last round of the indexed committee, which is at highHeight or below. If that round is damaged,
+// findHandover is searchHandover, but also finds a handover that the store holds without its round.
+func (h *committeeHistory) findHandover(index *termIndex, highHeight uint64) (handover *chain.Round, nextHeight uint64, err error) {
+	if handover, nextHeight, err = h.searchHandover(index, highHeight); handover != nil || err != nil {
+		return handover, nextHeight, err
+	}
+	if saved, _ := h.store.ListHandovers(index.committee.Hash(), 1); len(saved) > 0 {
+		return &chain.Round{Header: saved[0].Header, Certificate: saved[0].Certificate}, saved[0].Height + 2, nil
+	}
+	return nil, nextHeight, nil
+}
+
+// searchHandover returns the last round of the indexed committee, which is at highHeight or below. If that round is absent,
 // it returns nil. In both cases, no round from nextHeight on belongs to an earlier term than the next.
 func (h *committeeHistory) searchHandover(index *termIndex, highHeight uint64) (handover *chain.Round, nextHeight uint64, err error) {
 	for lowHeight := index.termHeight; lowHeight <= highHeight; {

@@ -61,7 +61,8 @@ func TestStatusNamesWhyNoUpstreamDelivers(t *testing.T) {
 	gateway.waitForResponse("/v1/status", http.StatusOK, `"wait_reason":"no upstream of this gateway is reachable"`)
 	gateway.stop()
 
-	network.AddRounds(3)
+	// The upstream has neither the restart nor a hash before its checkpoint, so no jump is possible.
+	network.AddRestart(4, true)
 	gateway.home.Config.Gateway.Upstreams = []string{upstream.URL, network.StartNode(t, apitest.NodeOptions{FirstRound: 6}).URL}
 	gateway.start().waitForResponse("/v1/status", http.StatusOK, `"wait_reason":"every reachable upstream has pruned the round`)
 }

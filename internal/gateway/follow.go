@@ -29,6 +29,8 @@ const (
 	maxReconnectDelay = time.Second
 	// jumpTimeout bounds the time for which a jump delays an upstream's stream.
 	jumpTimeout = 30 * time.Second
+	// gapTimeout lets the other upstreams deliver a round that one lacks, before the gateway jumps over it.
+	gapTimeout = 2 * time.Second
 )
 
 var errSilent = fmt.Errorf("%w: the next round is overdue", trust.ErrUnavailable)
@@ -61,6 +63,9 @@ func (g *gateway) followUpstream(ctx context.Context, u *upstream) error {
 		hasDelivered, err := false, g.prepareStream(ctx, u)
 		if err == nil {
 			hasDelivered, err = g.followStream(ctx, u)
+			if height := g.store.LatestHeight(); historysync.IsAbsent(err) && (u.gapSince.IsZero() || u.gapHeight != height) {
+				u.gapHeight, u.gapSince = height, time.Now()
+			}
 		}
 		if errors.Is(err, historysync.ErrStoreWrite) {
 			return err
@@ -78,7 +83,8 @@ func (g *gateway) followUpstream(ctx context.Context, u *upstream) error {
 	return nil
 }
 
-// prepareStream gives an empty store its checkpoint's round, and a store that is far behind the newest round of u.
+// prepareStream gives an empty store its checkpoint's round, and the newest round of u to a store that is far behind, or whose next round
+// no upstream delivers.
 func (g *gateway) prepareStream(ctx context.Context, u *upstream) error {
 	if err := g.root.CheckAge(); err != nil {
 		return err
@@ -86,14 +92,17 @@ func (g *gateway) prepareStream(ctx context.Context, u *upstream) error {
 	if err := g.syncer.Bootstrap(ctx, u); err != nil {
 		return err
 	}
-	if g.genesis.RoundAt(g.now().UnixMilli()) < g.store.LatestHeader().Round+verification.MinJumpRounds {
+	tip, jump := g.store.LatestHeader(), g.syncer.Jump
+	if !u.gapSince.IsZero() && u.gapHeight == tip.Height && tip.Height > 0 && time.Since(u.gapSince) >= gapTimeout {
+		jump = g.syncer.JumpOverGap
+	} else if g.genesis.RoundAt(g.now().UnixMilli()) < tip.Round+verification.MinJumpRounds {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, jumpTimeout)
 	defer cancel()
 	status, err := u.FetchStatus(ctx, g.genesis.NetworkID())
 	if err == nil {
-		err = g.syncer.Jump(ctx, u.HTTPSource, status.LatestRound)
+		err = jump(ctx, u.HTTPSource, status.LatestRound)
 	}
 	if err == nil || errors.Is(err, historysync.ErrStoreWrite) {
 		return err

@@ -204,3 +204,44 @@ func TestGatewayFollowsARestartOnRoundsThatAnEarlierRestartHadDropped(t *testing
 	gateway.requireHistory(1)
 	gateway.waitForResponse("/v1/orphans", http.StatusOK, first.Tip.Header.Hash().String())
 }
+
+func TestGatewayJumpsOverTheFewRoundsThatItsUpstreamLacks(t *testing.T) {
+	t.Parallel()
+	for name, hasHashes := range map[string]bool{"with a proof": true, "without a proof": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := newNetwork(5)
+			upstreamURL, replace := startReplaceableUpstream(t, network.StartNode(t, apitest.NodeOptions{}))
+			gateway := newGateway(t, network, upstreamURL).start()
+			gateway.waitForTip()
+			network.AddRounds(10)
+			upstream := network.StartNode(t, apitest.NodeOptions{FirstRound: 12})
+			if hasHashes {
+				upstream.Backfill(t)
+			}
+			replace(upstream)
+			gateway.waitForTip()
+			gateway.waitForRounds(1, 5)
+			gateway.waitForRounds(12, 15)
+		})
+	}
+}
+
+func TestGatewayLeavesADroppedBranchBesideAnUpstreamThatStartedAfterTheRestart(t *testing.T) {
+	t.Parallel()
+	dropped := newNetwork(20)
+	restarted := copyPrefix(dropped).AddRestart(30, true)
+	upstreamURL, replace := startReplaceableUpstream(t, dropped.StartNode(t, apitest.NodeOptions{}))
+	gateway := newGateway(t, dropped, upstreamURL).start()
+	gateway.waitForTip()
+
+	upstream := restarted.StartNode(t, apitest.NodeOptions{FirstRound: 33})
+	upstream.Backfill(t)
+	require.NoError(t, upstream.Store.PutRestart(new(chain.NewCertifiedHeader(restarted.Rounds[30])), 0))
+	switchNetwork(dropped, restarted, gateway)
+	replace(upstream)
+	gateway.waitForTip()
+	gateway.waitForRounds(1, baseRound)
+	gateway.waitForResponse("/v1/orphans/"+dropped.Rounds[20].Header.Hash().String(), http.StatusOK, "")
+	gateway.waitForResponse("/v1/restarts", http.StatusOK, restarted.Rounds[30].Header.Hash().String())
+}

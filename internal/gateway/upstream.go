@@ -36,7 +36,10 @@ type upstream struct {
 	// extraSilence grows with each silent stream and decays with each delivery, so that reconnects keep no slow link congested.
 	// Only followUpstream uses it.
 	extraSilence time.Duration
-	report       atomic.Pointer[statusReport]
+	// It has lacked the round after gapHeight since gapSince, unless that is zero. Only followUpstream uses them.
+	gapHeight uint64
+	gapSince  time.Time
+	report    atomic.Pointer[statusReport]
 	// isUnreachable is true if the last request for its status has failed.
 	isUnreachable atomic.Bool
 	// prunedHeight is the last height that the gateway needed, and that the upstream had pruned.

@@ -36,7 +36,9 @@ func (s *Syncer) RunBackfill(ctx context.Context) {
 	// Each kind has its own task, so that data which no source has delays no other.
 	var signals []wakeup.Signal
 	known := s.getTipState()
-	for _, fetch := range []func(context.Context) error{s.BackfillLeaves, s.BackfillHandovers, s.BackfillRounds, s.searchBaseCertificates} {
+	for _, fetch := range []func(context.Context) error{
+		s.BackfillLeaves, s.BackfillHandovers, s.BackfillRestarts, s.BackfillRounds, s.searchBaseCertificates,
+	} {
 		signal := wakeup.New()
 		signals = append(signals, signal)
 		tasks.Go(func() { s.repeatBackfill(ctx, signal, fetch) })

@@ -111,7 +111,7 @@ func (s *Syncer) CompareChains(ctx context.Context, source HTTPSource, status *s
 		err = s.compareAfterRestart(ctx, source, &newest.Header)
 	}
 	// A later restart can build on rounds that the stored chain has dropped, which are no conflict.
-	mayBeSuperseded := err == nil && status.Incarnation > tip.Round
+	mayBeSuperseded := (err == nil || IsAbsent(err)) && status.Incarnation > tip.Round
 	if !errors.Is(err, store.ErrConflict) && !mayBeSuperseded {
 		return err
 	}

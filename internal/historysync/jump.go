@@ -2,10 +2,13 @@ package historysync
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/apiclient"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 )
 
@@ -16,13 +19,26 @@ func (s *Syncer) Jump(ctx context.Context, source HTTPSource, number uint64) err
 	if err := s.CatchUp(ctx, source, 1); err != nil {
 		return err
 	}
-	tip := s.store.LatestHeader()
+	return s.jumpTo(ctx, source, number, false)
+}
+
+// JumpOverGap is Jump for a store with rounds, whose next round source lacks. The jump can be as short as two rounds.
+// Within one incarnation it needs no history proof either, because the rounds of an incarnation form one chain.
+func (s *Syncer) JumpOverGap(ctx context.Context, source HTTPSource, number uint64) error {
+	return s.jumpTo(ctx, source, number, true)
+}
+
+func (s *Syncer) jumpTo(ctx context.Context, source HTTPSource, number uint64, isOverGap bool) error {
+	tip, minRoundCount := s.store.LatestHeader(), uint64(verification.MinJumpRounds)
+	if isOverGap {
+		minRoundCount = verification.MinFallbackRounds
+	}
 	if trusted := &s.root.Checkpoint.Header; trusted.Round > tip.Round {
 		// The checkpoint's round is compared before any later one is stored.
 		number = min(number, trusted.Round)
 	}
 	target, err := fetchRound(ctx, source, Position{Round: number})
-	if err != nil || !verification.NewJumpRange(tip.Height, s.root.Checkpoint.Header.Height, verification.MinJumpRounds).Contains(target) {
+	if err != nil || !verification.NewJumpRange(tip.Height, s.root.Checkpoint.Header.Height, minRoundCount).Contains(target) {
 		return err
 	}
 	if err := s.root.CheckAge(); err != nil {
@@ -32,11 +48,14 @@ func (s *Syncer) Jump(ctx context.Context, source HTTPSource, number uint64) err
 	if jump.Handovers, err = s.fetchHandoversUpTo(ctx, source, tip, &target.Header); err != nil {
 		return err
 	}
-	proof, err := source.GetHistoryProof(ctx, target.Header.HistorySize(), tip.HistorySize())
-	if err != nil {
+	switch proof, err := source.GetHistoryProof(ctx, target.Header.HistorySize(), tip.HistorySize()); {
+	case err == nil:
+		jump.Proof = *proof
+	case isOverGap && IsAbsent(err) && target.Header.Incarnation == tip.Incarnation:
+		jump.IsUnproven = true
+	default:
 		return err
 	}
-	jump.Proof = *proof
 	if err := jump.VerifyRound(chain.StandardVerifier{}, tip, s.newCommitteeLoader(ctx, source)); err != nil {
 		return classifyVerificationError(err)
 	}
@@ -54,6 +73,11 @@ func (s *Syncer) Jump(ctx context.Context, source HTTPSource, number uint64) err
 	}
 	s.options.OnDelivery(source, 1)
 	return s.StoreJump(&jump)
+}
+
+// IsAbsent reports whether err is the answer of a node that has pruned or skipped the requested history.
+func IsAbsent(err error) bool {
+	return errors.Is(err, trust.ErrPruned) || apiclient.GetErrorCode(err) == schema.CodeSyncing
 }
 
 // fetchHandoversUpTo returns the verified handovers between tip and target.
@@ -88,7 +112,7 @@ func (s *Syncer) StoreJump(jump *verification.Jump) error {
 	defer s.workFound.Notify()
 	defer s.root.ObserveTip()
 	if jump.IsUnproven {
-		s.options.Logger.Warn("no member can link the stored rounds to the chain, so the node continues after a gap",
+		s.options.Logger.Warn("no source can link the stored rounds to the chain, so the node continues after a gap",
 			"latest_round", s.store.LatestHeader().Round, "next_round", jump.Round.Header.Round)
 		return classifyWriteError(s.store.JumpWithoutProof(jump.Round, jump.Handovers...))
 	}

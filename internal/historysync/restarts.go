@@ -3,10 +3,12 @@ package historysync
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/store"
@@ -54,10 +56,33 @@ func (s *Syncer) fetchRestartRound(ctx context.Context, source Source, tip *chai
 		return nil, err
 	}
 	round, err := fetchRound(ctx, source, getPosition(&restart.Header))
+	if refusal, isRefusal := errors.AsType[*schema.Error](err); isRefusal && refusal.Code == schema.CodePruned {
+		return s.fetchOldestRound(ctx, source, refusal.NextRound, &restart.Header)
+	}
 	if err == nil && round.Header.Hash() != restart.Hash() {
 		return nil, trust.NewUnverifiableError("round %d differs from its header in the list of restarts", restart.Round)
 	}
 	return round, err
+}
+
+// fetchOldestRound returns round number of source in the stead of first, which source has pruned. The same committee must have signed it.
+func (s *Syncer) fetchOldestRound(ctx context.Context, source Source, number uint64, first *chain.Header) (*chain.Round, error) {
+	round, err := fetchRound(ctx, source, Position{Round: number})
+	if err != nil {
+		return nil, err
+	}
+	header := &round.Header
+	if header.CommitteeHash != first.CommitteeHash || header.Incarnation < first.Incarnation || header.Height <= first.Height {
+		return nil, fmt.Errorf("every round of the committee of restart %d is %w", first.Incarnation, trust.ErrPruned)
+	}
+	committee, err := s.loadCommittee(ctx, source, first.CommitteeHash)
+	if err != nil {
+		return nil, err
+	}
+	if err := header.VerifyLink(first.NetworkID, committee, &round.Certificate); err != nil {
+		return nil, trust.MarkUnverifiable(err)
+	}
+	return round, s.root.checkHeader(header)
 }
 
 // followRestart moves the store to the branch of source, if a restart has dropped the newest stored round.
@@ -88,7 +113,7 @@ func (s *Syncer) followRestart(ctx context.Context, source HTTPSource) (isTrunca
 		return false, nil
 	}
 	s.options.Logger.Warn("a restart has truncated the chain, and the dropped rounds are kept as orphans",
-		"restart", first.Header.Incarnation, "base_round", first.Header.PreviousRound, "last_dropped_round", tip.Round)
+		"restart", first.Header.Incarnation, "next_round", first.Header.Round, "last_dropped_round", tip.Round)
 	s.options.OnDelivery(source, 1)
 	defer s.workFound.Notify()
 	return true, classifyWriteError(s.replaceBranch(&search, first))

@@ -136,12 +136,12 @@ func readDirectory[T any](s *Store, name string) (values []*T, err error) {
 	return values, err
 }
 
-// reloadUnreadableFiles finds evidence and handovers again once the disk has recovered.
+// reloadUnreadableFiles finds evidence, handovers and restarts again once the disk has recovered.
 func (s *Store) reloadUnreadableFiles(context.Context) error {
 	if !s.hasUnreadableFiles.Swap(false) {
 		return nil
 	}
-	err := errors.Join(s.loadEvidence(), s.loadHandovers())
+	err := errors.Join(s.loadEvidence(), s.loadHandovers(), s.loadRestarts())
 	if err != nil {
 		s.hasUnreadableFiles.Store(true)
 	}

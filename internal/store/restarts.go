@@ -170,7 +170,7 @@ func (s *Store) truncateChain(current *tip, baseIndex uint64) (err error) {
 		err = s.segments.extractArchivePrefix(baseIndex)
 	}
 	if err == nil {
-		err = s.removeHandoversAfter(next.header.Height)
+		err = cmp.Or(s.removeHandoversAfter(next.header.Height), s.removeRestartsAfter(next.header.Height))
 	}
 	if err != nil {
 		return err
@@ -186,23 +186,6 @@ func (s *Store) truncateChain(current *tip, baseIndex uint64) (err error) {
 	return cmp.Or(err, s.proofs.truncate(baseIndex), s.updateManifest(func(m *manifest) {
 		m.Gaps, m.SyncedLeafCount = next.gaps, min(m.SyncedLeafCount, next.header.HistorySize())
 	}))
-}
-
-// ListRestarts returns, in order, the first header of up to limit incarnations above afterRound.
-// It fails if a gap or damage may hide one.
-func (s *Store) ListRestarts(afterRound uint64, limit int) (headers []chain.CertifiedHeader, _ error) {
-	for current := s.tip.Load(); len(headers) < limit && current.header.Incarnation > afterRound; {
-		first, err := s.findFirstRound(current, func(header *chain.Header) bool { return header.Incarnation > afterRound })
-		// The parent shows that no earlier restart qualifies, unless its round number does.
-		if err == nil && first.Header.PreviousRound > afterRound {
-			_, err = s.getRecordPart(current, first.Header.Height/2-1, headerPart)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("the first restart after round %d: %w", afterRound, err)
-		}
-		headers, afterRound = append(headers, chain.NewCertifiedHeader(first)), first.Header.Incarnation
-	}
-	return headers, nil
 }
 
 // isDroppedBy reports whether later shows a restart after round. If the two contradict each other, that restart has dropped round.

@@ -27,7 +27,7 @@ func (s *Store) findFirstRetainedRound(retention time.Duration) uint64 {
 	return latest - min(latest, uint64(retention/s.options.Genesis.Period()))
 }
 
-// pruneRounds makes the whole spans before Options.RoundRetention a leading gap. Their leaves, handovers and committees stay.
+// pruneRounds makes the whole spans before Options.RoundRetention a leading gap. Their leaves, handovers, restarts and committees stay.
 func (s *Store) pruneRounds() error {
 	if s.options.RoundRetention == 0 {
 		return nil
@@ -41,7 +41,7 @@ func (s *Store) pruneRounds() error {
 	pruned := newGap(1, &first.Header)
 	if pruned.Last > s.tip.Load().getLeadingGap().Last {
 		// No round can restore a leaf afterwards.
-		err = cmp.Or(s.saveHandoversBefore(&first.Header), s.syncTreeAndManifest())
+		err = cmp.Or(s.saveHandoversBefore(&first.Header), s.saveRestartsUpTo(&first.Header), s.syncTreeAndManifest())
 		if err == nil {
 			err = s.setLeadingGap(pruned)
 		}

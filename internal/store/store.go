@@ -35,6 +35,7 @@ const (
 	transcriptsDirectoryName = "transcripts"
 	evidenceDirectoryName    = "evidence"
 	handoversDirectoryName   = "handovers"
+	restartsDirectoryName    = "restarts"
 	forksDirectoryName       = "forks"
 	orphansDirectoryName     = "orphans"
 	temporaryDirectoryName   = "tmp"
@@ -101,6 +102,7 @@ type Store struct {
 	evidence           evidenceSet
 	forks              forkSet
 	handovers          handoverSet
+	restarts           restartSet
 	// damage holds the indexes of rounds that are unreadable, or that hand over to an unreadable committee.
 	damage      rangeSet
 	damageFound wakeup.Signal
@@ -234,7 +236,9 @@ func (s *Store) load() (err error) {
 	if err := s.loadTip(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.loadEvidence(), s.loadForks(), s.loadHandovers(), s.loadOrphans(), s.loadArrival(), s.loadTree()); err != nil {
+	if err := errors.Join(
+		s.loadEvidence(), s.loadForks(), s.loadHandovers(), s.loadRestarts(), s.loadOrphans(), s.loadArrival(), s.loadTree(),
+	); err != nil {
 		return err
 	}
 	if err := s.prepareForkReserve(); err != nil {
@@ -250,7 +254,7 @@ func (s *Store) load() (err error) {
 // prepareDirectories creates and syncs the directories. A killed process can leave a file whose rename is not durable.
 func (s *Store) prepareDirectories() error {
 	names := []string{
-		roundsDirectoryName, committeesDirectoryName, handoversDirectoryName, transcriptsDirectoryName,
+		roundsDirectoryName, committeesDirectoryName, handoversDirectoryName, restartsDirectoryName, transcriptsDirectoryName,
 		evidenceDirectoryName, forksDirectoryName, orphansDirectoryName, ".",
 	}
 	buckets, err := os.ReadDir(filepath.Join(s.directory, transcriptsDirectoryName))
