@@ -41,6 +41,8 @@ type Audit struct {
 	Transcript *chain.Transcript
 	// IsOrphan means that the round was certified, but that a restart has dropped it from the chain.
 	IsOrphan bool
+	// HasRetiredSigners marks an orphan whose committee has retired. No history holds an orphan, so leaked keys could forge it.
+	HasRetiredSigners bool
 
 	parent *chain.Header
 }
@@ -84,8 +86,9 @@ func recomputeRound(snapshot *Snapshot, parent *chain.Header, transcript *chain.
 	return &Audit{Snapshot: snapshot, Transcript: transcript, parent: parent}, nil
 }
 
-// AuditBundle verifies and recomputes a bundle. It reads but never writes options.CheckpointFile. It is offline, unless that
-// checkpoint shows that every signer of the bundle has retired: it then needs one proof from options.Endpoints.
+// AuditBundle verifies and recomputes a bundle. It reads but never writes options.CheckpointFile. It first advances that
+// checkpoint from any options.Endpoints. It needs one proof from them if the checkpoint shows that every signer of the bundle
+// has retired, or a restart that may have dropped the round.
 func AuditBundle(options Options, bundle *Bundle) (*Audit, error) {
 	if bundle.FormatVersion < 1 || bundle.FormatVersion > bundleFormatVersion {
 		return nil, fmt.Errorf("bundle has format_version %d, expected 1 to %d: %w",
@@ -112,12 +115,16 @@ func AuditBundle(options Options, bundle *Bundle) (*Audit, error) {
 	audit, err := recomputeRound(c.newSnapshot(round, bundle.Round.HeaderHash, committee), &bundle.Parent, transcript)
 	if err == nil {
 		audit.IsOrphan = bundle.IsOrphan
+		audit.HasRetiredSigners = bundle.IsOrphan && c.trust.GetCheckpoint().IsRetired(committee.Hash())
 	}
 	return audit, err
 }
 
-// verifyBundleHeader checks that the round of bundle does not rest on retired keys alone.
+// verifyBundleHeader checks that the round of bundle does not rest on retired keys alone, and that no later restart has dropped it.
 func (c *Client) verifyBundleHeader(ctx context.Context, bundle *Bundle) error {
+	if len(c.pool.Endpoints) > 0 {
+		c.refreshRoot(ctx)
+	}
 	header, root := &bundle.Round.CertifiedHeader, c.trust.GetCheckpoint()
 	anchor := cmp.Or(bundle.Anchor, header)
 	switch {
@@ -129,9 +136,15 @@ func (c *Client) verifyBundleHeader(ctx context.Context, bundle *Bundle) error {
 			return trust.MarkUnverifiable(err)
 		}
 	}
-	err := c.trust.VerifyUnretired(ctx, bundleSource{bundle}, anchor)
-	if !errors.Is(err, trust.ErrRetired) || bundle.IsOrphan {
-		return err
+	var err error
+	mayBeDropped := !bundle.IsOrphan && root.Header.Supersedes(&anchor.Header)
+	if !mayBeDropped {
+		if err = c.trust.VerifyUnretired(ctx, bundleSource{bundle}, anchor); !errors.Is(err, trust.ErrRetired) {
+			return err
+		}
+	}
+	if bundle.IsOrphan {
+		header = anchor
 	}
 
 	verifyHeader := func(ctx context.Context, source trust.Source, header *chain.CertifiedHeader) ([]bool, error) {
@@ -139,12 +152,13 @@ func (c *Client) verifyBundleHeader(ctx context.Context, bundle *Bundle) error {
 	}
 	switch {
 	case len(c.pool.Endpoints) > 0:
-		c.prepareRoot(ctx, header.Round)
 		_, err = tryEndpoints(ctx, c, failover.SmallRead, func(ctx context.Context, e *apiclient.Client) ([]bool, error) {
 			return verifyHeader(ctx, c.newSource(e), header)
 		})
 	case hasHistoryProofs(root):
-		_, err = verifyHeader(ctx, bundleSource{bundle}, anchor)
+		if _, err = verifyHeader(ctx, bundleSource{bundle}, anchor); mayBeDropped && err != nil {
+			err = trust.NewUnverifiableError("restart %d may have dropped round %d, %s", root.Header.Incarnation, header.Round, proofAdvice)
+		}
 	default:
 		// No proof exists under a checkpoint of format 1.
 		err = trust.MarkUnverifiable(root.CheckHeader(&header.Header))
@@ -158,7 +172,9 @@ func (c *Client) verifyBundleHeader(ctx context.Context, bundle *Bundle) error {
 // bundleSource supplies the proofs that a bundle holds.
 type bundleSource struct{ *Bundle }
 
-var errBundleNeedsProof = fmt.Errorf("%w, so the audit needs an endpoint (--url) for a proof against the checkpoint", trust.ErrRetired)
+const proofAdvice = "so the audit needs an endpoint (--url) for a proof against the checkpoint"
+
+var errBundleNeedsProof = fmt.Errorf("%w, %s", trust.ErrRetired, proofAdvice)
 
 func (b bundleSource) GetCommittee(_ context.Context, hash chain.Hash) (*chain.Committee, error) {
 	for _, committee := range b.Committees {

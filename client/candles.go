@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -39,7 +40,7 @@ type Candle struct {
 	// PricedCount and Gaps are never verified.
 	PricedCount uint64            `json:"priced_count"`
 	Gaps        schema.CandleGaps `json:"gaps,omitzero"`
-	// IsComplete is false while the interval is open, or if the endpoint lacks some of its rounds.
+	// IsComplete is false while the interval is open, or if every endpoint lacks some of its rounds or certificates.
 	IsComplete bool `json:"complete"`
 }
 
@@ -51,7 +52,8 @@ type CandleQuery struct {
 	Interval time.Duration
 }
 
-// ReadCandles yields candles in order, and ends after an error. Each of the four prices is verified as the firm price of its round,
+// ReadCandles yields candles in order, and ends as ReadPriceHistory does.
+// Each of the four prices is verified as the firm price of its round,
 // with a timestamp in the interval. That it is the first, highest, lowest or last one is the endpoint's claim, which only
 // ReadPriceHistory can confirm.
 func (c *Client) ReadCandles(ctx context.Context, query CandleQuery) iter.Seq2[Candle, error] {
@@ -72,22 +74,65 @@ func (c *Client) readCandles(ctx context.Context, query CandleQuery, needsProofs
 	if err != nil {
 		return yieldError[Candle](err)
 	}
-	cursors := pageRange{first: window.fromMs, end: window.toMs}
-	return iteratePages(ctx, cursors, func(ctx context.Context, fromMs, _ int64) (page[Candle], error) {
-		rest := pairWindow{window.pair, fromMs, window.toMs}
-		attempt := func(ctx context.Context, e *apiclient.Client) (page[Candle], error) {
-			return c.fetchCandles(ctx, e, rest, intervalMs, needsProofs)
-		}
-		if !needsProofs {
-			return tryEndpoints(ctx, c, failover.BulkRead, attempt)
-		}
-		return readHistory(ctx, c, failover.BulkRead, c.genesis.RoundAt(min(window.toMs, fromMs+provenPageCandles*intervalMs)), attempt)
+	return readClaimedRange(ctx, c, window, func(newest *chain.Header) iter.Seq2[Candle, error] {
+		cursors := pageRange{first: window.fromMs, end: window.toMs}
+		return iteratePages(ctx, cursors, func(ctx context.Context, fromMs, _ int64) (page[Candle], error) {
+			return c.readCandlePage(ctx, candleRequest{pairWindow{window.pair, fromMs, window.toMs}, intervalMs, needsProofs, newest})
+		})
 	})
 }
 
-func (c *Client) fetchCandles(
-	ctx context.Context, e *apiclient.Client, window pairWindow, intervalMs int64, needsProofs bool,
-) (result page[Candle], _ error) {
+// candleRequest selects one page. An endpoint must have the rounds up to newest.
+type candleRequest struct {
+	window      pairWindow
+	intervalMs  int64
+	needsProofs bool
+	newest      *chain.Header
+}
+
+// countCompletePrefix returns the number of candles before the first that is incomplete although its interval has closed.
+func (r candleRequest) countCompletePrefix(candles []Candle) int {
+	for index, candle := range candles {
+		if !candle.IsComplete && min(candle.StartMs+r.intervalMs, r.window.toMs) <= r.newest.TimestampMs+1 {
+			return index
+		}
+	}
+	return len(candles)
+}
+
+// readCandlePage returns an incomplete candle of a closed interval only if no endpoint has a complete one.
+func (c *Client) readCandlePage(ctx context.Context, request candleRequest) (result page[Candle], err error) {
+	var best page[Candle] // Only a bulk read writes it, whose attempts never overlap.
+	countRounds := func(candle Candle) uint64 { return candle.PricedCount + candle.Gaps.NoPrice + candle.Gaps.NotListed }
+	attempt := func(ctx context.Context, e *apiclient.Client) (page[Candle], error) {
+		answer, err := c.fetchCandles(ctx, e, request)
+		if err != nil || len(c.pool.Endpoints) == 1 {
+			return answer, err
+		}
+		switch count := request.countCompletePrefix(answer.items); {
+		case count == len(answer.items):
+			return answer, nil
+		case count > 0:
+			return page[Candle]{answer.items[:count], answer.items[count].StartMs}, nil
+		case best.items == nil || countRounds(answer.items[0]) > countRounds(best.items[0]):
+			best = answer
+		}
+		return answer, fmt.Errorf("the candle at %s is %w", formatTime(request.window.fromMs), ErrIncomplete)
+	}
+	if window := request.window; request.needsProofs {
+		lastRound := c.genesis.RoundAt(min(window.toMs, window.fromMs+provenPageCandles*request.intervalMs))
+		result, err = readHistory(ctx, c, failover.BulkRead, lastRound, attempt)
+	} else {
+		result, err = tryEndpoints(ctx, c, failover.BulkRead, attempt)
+	}
+	if !errors.Is(err, ErrIncomplete) || errors.Is(err, ErrFork) || ctx.Err() != nil {
+		return result, err
+	}
+	return best, nil
+}
+
+func (c *Client) fetchCandles(ctx context.Context, e *apiclient.Client, request candleRequest) (result page[Candle], _ error) {
+	window, intervalMs, needsProofs := request.window, request.intervalMs, request.needsProofs
 	limit := schema.MaxCandles
 	if needsProofs {
 		limit = provenPageCandles
@@ -110,6 +155,11 @@ func (c *Client) fetchCandles(
 		convert := func(price schema.CandlePrice) CandlePrice { return CandlePrice{price.Price.Value(), price.Round} }
 		result.items = append(result.items, Candle{window.pair, candle.StartMs, convert(candle.Open), convert(candle.High),
 			convert(candle.Low), convert(candle.Close), candle.PricedCount, candle.Gaps, candle.IsComplete})
+	}
+	// The last candle of a current endpoint holds the newest round, or the range ends before that.
+	if newest := request.newest; answer.NextFromMs == 0 && newest.Round > 0 && (endMs <= min(newest.TimestampMs, window.toMs-1) ||
+		window.toMs <= newest.TimestampMs+1 && !answer.ReachesEnd) {
+		return result, newShortListError(newest)
 	}
 	if !needsProofs {
 		return result, nil

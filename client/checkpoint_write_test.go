@@ -30,31 +30,37 @@ func TestSharedCheckpointFileNeverRegresses(t *testing.T) {
 	require.Equal(t, network.Rounds[5].Header, stored.Header)
 }
 
-// readUnsavedRound returns a client that has saved round 3 of newNetwork, and then verified round 4.
-func readUnsavedRound(t *testing.T, options client.Options) *client.Client {
-	network := newNetwork(4)
-	oracle := newMemoryClient(t, network, options, newMemoryHost(network))
-	for _, round := range []uint64{3, 4} {
-		_, err := oracle.GetRound(t.Context(), round)
-		require.NoError(t, err)
-		synctest.Wait()
-	}
-	return oracle
-}
-
-func TestIdleClientSavesItsCheckpointWithinAMinute(t *testing.T) {
+func TestCheckpointIsSavedBeforeItsRoundIsReturned(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		network := newNetwork(2)
-		options := newOptionsWithCheckpoint(t, network)
-		readUnsavedRound(t, options)
+	runEach(t, latestReads, func(t *testing.T, read latestRead) {
+		options, network := newOptionsWithCheckpoint(t, newNetwork(2)), newNetwork(4)
+		oracle := newMemoryClient(t, network, options, newMemoryHost(network).overrideUntil(time.Now().Add(time.Second),
+			newHostUpToRound(network, 3)))
 		for _, expectedRound := range []uint64{3, 4} {
+			snapshot, err := read(t, oracle)
+			require.NoError(t, err)
 			saved, err := client.LoadCheckpoint(options.CheckpointFile, network.Genesis, time.Hour, network.Now())
 			require.NoError(t, err)
-			require.Equal(t, expectedRound, saved.Header.Round)
-			time.Sleep(time.Minute)
-			synctest.Wait()
+			require.Equal(t, []uint64{expectedRound, expectedRound}, []uint64{snapshot.Header.Round, saved.Header.Round})
+			time.Sleep(time.Second)
 		}
+	})
+}
+
+func TestIdleClientRepeatsAFailedWriteWithinAMinute(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		options, network := newOptionsWithCheckpoint(t, newNetwork(2)), newNetwork(4)
+		options.OnCheckpointError = func(error) {}
+		oracle, directory := newMemoryClient(t, network, options, newMemoryHost(network)), filepath.Dir(options.CheckpointFile)
+		require.NoError(t, os.RemoveAll(directory))
+		requireLatestRound(t, oracle, 4)
+		require.NoError(t, os.Mkdir(directory, 0o700))
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		saved, err := client.LoadCheckpoint(options.CheckpointFile, network.Genesis, time.Hour, network.Now())
+		require.NoError(t, err)
+		require.EqualValues(t, 4, saved.Header.Round)
 	})
 }
 
@@ -70,11 +76,11 @@ func TestFailedPeriodicCheckpointWriteDoesNotStopReads(t *testing.T) {
 		require.NoError(t, lock.Lock())
 		defer lock.Close()
 		start := time.Now()
-		for range 2 {
+		for range 3 {
 			_, err := oracle.GetPrice(t.Context(), "BTC-USD")
 			require.NoError(t, err)
+			require.Equal(t, 250*time.Millisecond, time.Since(start), "only the first read waits for the write")
 		}
-		require.Zero(t, time.Since(start))
 	})
 }
 

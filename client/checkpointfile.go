@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -20,9 +22,10 @@ import (
 )
 
 const (
-	forkFormatVersion = 1
-	lockTimeout       = 10 * time.Second
-	lockRetryInterval = 2 * time.Millisecond
+	forkFormatVersion  = 1
+	stateFormatVersion = 1
+	lockTimeout        = 10 * time.Second
+	lockRetryInterval  = 2 * time.Millisecond
 	// forkReserveBytes holds a forkRecord of the largest committee.
 	forkReserveBytes = 16 << 10
 )
@@ -94,6 +97,15 @@ type forkRecord struct {
 	Proof         *chain.HistoryProof   `json:"history_proof,omitempty"`
 }
 
+// stateRecord holds what has no key in a checkpoint file, whose earlier readers refuse new keys.
+type stateRecord struct {
+	FormatVersion int                 `json:"format_version"`
+	NetworkID     chain.Hash          `json:"network_id"`
+	Acknowledged  trust.TruncationSet `json:"acknowledged_truncations,omitempty"`
+	// UnconfirmedFrom is that of a checkpoint whose header has format 1.
+	UnconfirmedFrom uint64 `json:"unconfirmed_from,omitzero"`
+}
+
 // trustedHeader is a chain.CertifiedHeader whose certificate may be zero, which has no JSON form.
 type trustedHeader struct {
 	chain.Header
@@ -104,6 +116,51 @@ type trustedHeader struct {
 func (f checkpointFile) getForkPath() string      { return f.path + ".fork" }
 func (f checkpointFile) getCommitteePath() string { return f.path + ".committee" }
 func (f checkpointFile) getReservePath() string   { return f.path + ".reserve" }
+func (f checkpointFile) getStatePath() string     { return f.path + ".state" }
+
+// loadState ignores a file that is damaged or belongs to another network. Without it, a truncation is only reported again.
+func (f checkpointFile) loadState() (state stateRecord) {
+	empty := stateRecord{FormatVersion: stateFormatVersion, NetworkID: f.genesis.NetworkID()}
+	if jsonfile.Read(f.getStatePath(), &state) != nil || state.FormatVersion != stateFormatVersion || state.NetworkID != empty.NetworkID {
+		return empty
+	}
+	return state
+}
+
+// loadCheckpoint includes the state beside the file.
+func (f checkpointFile) loadCheckpoint() (*Checkpoint, error) {
+	stored, err := readCheckpoint(f.path, f.genesis)
+	if err == nil && !hasHistoryProofs(stored) {
+		stored.UnconfirmedFrom = cmp.Or(stored.UnconfirmedFrom, f.loadState().UnconfirmedFrom)
+	}
+	return stored, err
+}
+
+// loadTruncation returns the truncation of the file or nil, and verifies no certificate.
+func (f checkpointFile) loadTruncation() *TruncatedError {
+	var stored Checkpoint
+	if data, err := os.ReadFile(f.path); err == nil && json.Unmarshal(data, &stored) == nil &&
+		stored.Header.NetworkID == f.genesis.NetworkID() {
+		return stored.Truncation
+	}
+	return nil
+}
+
+// saveState requires the lock, and precedes save, so that no crash removes a truncation without its acknowledgement.
+func (f checkpointFile) saveState(checkpoint *Checkpoint, acknowledged trust.TruncationSet) error {
+	stored := f.loadState()
+	next := stateRecord{stored.FormatVersion, stored.NetworkID, stored.Acknowledged.Add(acknowledged...), 0}
+	if !hasHistoryProofs(checkpoint) {
+		next.UnconfirmedFrom = checkpoint.UnconfirmedFrom
+	}
+	if reflect.DeepEqual(next, stored) {
+		return nil
+	}
+	if err := jsonfile.Write(f.getStatePath(), next, 0o644); err != nil {
+		return fmt.Errorf("write the state of the checkpoint file: %w", err)
+	}
+	return nil
+}
 
 // loadCommittee returns the cached committee, which saves the next process its largest request, or nil.
 func (f checkpointFile) loadCommittee() (committee *chain.Committee) {
@@ -142,7 +199,7 @@ func (f checkpointFile) loadFork() (*ForkError, error) {
 func (f checkpointFile) acquireLock(ctx context.Context) (*flock.Flock, error) {
 	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
 	defer cancel()
-	lock := flock.New(f.path + ".lock")
+	lock := flock.New(f.path+".lock", flock.SetPermissions(0o644))
 	// A free lock needs no time, so ctx may have ended.
 	if isLocked, _ := lock.TryLock(); isLocked {
 		return lock, nil
@@ -155,7 +212,7 @@ func (f checkpointFile) acquireLock(ctx context.Context) (*flock.Flock, error) {
 
 // save requires the lock, and accepts a nil committee. It also allocates the space that saveFork needs on a full disk.
 func (f checkpointFile) save(checkpoint *Checkpoint, committee *chain.Committee) error {
-	if err := jsonfile.Write(f.path, checkpoint, 0o644); err != nil {
+	if err := jsonfile.Write(f.path, checkpoint.ConvertForFile(), 0o644); err != nil {
 		return fmt.Errorf("write checkpoint file: %w", err)
 	}
 	if cached := f.loadCommittee(); committee != nil && (cached == nil || cached.Hash() != committee.Hash()) {

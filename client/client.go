@@ -72,7 +72,8 @@ type Options struct {
 	// OnCheckpointError observes each failed write of CheckpointFile, which stops no read. It must not
 	// call Close. By default the failure is a warning of slog.Default.
 	OnCheckpointError func(err error)
-	// OnTruncation observes once each restart that has dropped verified rounds. It must not read from the client.
+	// OnTruncation observes once each restart that has dropped verified rounds, and again if it has dropped more of them
+	// than was known. It must not read from the client.
 	// By default the truncation is a warning of slog.Default.
 	OnTruncation func(truncation *TruncatedError)
 	// Now is the wall clock for the age of values and checkpoints.
@@ -90,13 +91,13 @@ type Client struct {
 	// forked ends once a fork has stopped the client.
 	forked     context.Context
 	markForked context.CancelFunc
-	// lastTruncation outlives its acknowledgement.
-	lastTruncation atomic.Pointer[TruncatedError]
-	rootRefreshes  failover.RecurringTask
+	// reportedTruncations holds the arguments of OnTruncation.
+	reportedTruncations atomic.Pointer[trust.TruncationSet]
+	rootRefreshes       failover.RecurringTask
 
 	file      checkpointFile
 	saver     *checkpointSaver
-	forkLoads failover.RecurringTask
+	fileLoads failover.RecurringTask
 
 	pool  *failover.Pool
 	tasks *failover.Tasks
@@ -196,6 +197,7 @@ func newClient(given Options, isWriter bool) (*Client, error) {
 		endpoints: map[*apiclient.Client]*endpointState{}, listings: format1Listings{pairs: map[string]termRange{}},
 		views: viewSet{views: map[*View]struct{}{}},
 	}
+	c.reportedTruncations.Store(new(trust.TruncationSet))
 	c.forked, c.markForked = context.WithCancel(context.Background())
 	// These fail only for a size below 1.
 	c.snapshots, _ = lru.New[uint64, *Snapshot](cachedRoundCount)
@@ -235,13 +237,14 @@ func (c *Client) loadRoot() error {
 		return nil
 	}
 	// An old genesis file fails only the verified reads, so that such a client can still ask for a status.
-	switch stored, err := readCheckpoint(c.file.path, c.genesis); {
+	switch stored, err := c.file.loadCheckpoint(); {
 	case err == nil:
 		if stored.UnconfirmedFrom != 0 {
 			// Keys that have retired before the oldest usable root of trust must raise no alarm.
 			stored.UnconfirmedFrom = max(stored.UnconfirmedFrom, c.genesis.RoundAt(c.now().Add(-c.options.MaxCheckpointAge).UnixMilli()))
 		}
 		c.trust = c.newVerifier(stored)
+		c.trust.ImportTruncations(c.file.loadState().Acknowledged)
 		if err := c.trust.CheckRoot(); err != nil {
 			return fmt.Errorf("checkpoint file %s: %w", c.file.path, err)
 		}

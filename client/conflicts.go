@@ -13,15 +13,15 @@ import (
 
 const (
 	// maxForkClaims bounds the pairing checks that an endpoint causes by claiming forks.
-	maxForkClaims    = 4
-	forkFileInterval = time.Second
-	// maxForkFileWait suffices for a healthy disk. After it, the alarm reaches the next read.
-	maxForkFileWait = 50 * time.Millisecond
+	maxForkClaims       = 4
+	sharedStateInterval = time.Second
+	// maxSharedStateWait suffices for a healthy disk. After it, the alarm reaches the next read.
+	maxSharedStateWait = 50 * time.Millisecond
 )
 
 // CompleteForkChecks returns the *ForkError that has stopped the client, or nil. Every read completes its own checks.
 func (c *Client) CompleteForkChecks(ctx context.Context) error {
-	c.loadForkIfDue(ctx)
+	c.loadSharedStateIfDue(ctx)
 	return c.trust.GetFork()
 }
 
@@ -45,19 +45,21 @@ func (c *Client) findHiddenFork(ctx context.Context, e *apiclient.Client, refusa
 	return cmp.Or(c.trust.GetFork(), refusal)
 }
 
-// loadForkIfDue takes over the alarm of another process that shares the checkpoint file, at most once per forkFileInterval.
-// An unreadable fork file stops only the next process.
-func (c *Client) loadForkIfDue(ctx context.Context) {
+// loadSharedStateIfDue takes over the fork alarm, the truncation and the acknowledgements of other processes that share
+// the checkpoint file, at most once per sharedStateInterval. An unreadable fork file stops only the next process.
+func (c *Client) loadSharedStateIfDue(ctx context.Context) {
 	if c.file.path == "" {
 		return
 	}
-	done, isStarted := c.forkLoads.StartIfDue(c.tasks, time.Now(), forkFileInterval, func(context.Context) {
+	done, isStarted := c.fileLoads.StartIfDue(c.tasks, time.Now(), sharedStateInterval, func(context.Context) {
 		if fork, _ := c.file.loadFork(); fork != nil {
 			c.stopAtFork(fork)
 		}
+		truncation := c.file.loadTruncation()
+		c.trust.ImportTruncations(c.file.loadState().Acknowledged, truncation)
 	})
 	if isStarted {
-		failover.WaitForTask(ctx, done, maxForkFileWait)
+		failover.WaitForTask(ctx, done, maxSharedStateWait)
 	}
 }
 
@@ -66,34 +68,48 @@ func (c *Client) loadForkIfDue(ctx context.Context) {
 func (c *Client) GetTruncation() *TruncatedError { return c.trust.GetCheckpoint().Truncation }
 
 // AcknowledgeTruncation confirms that the caller has dealt with the rounds that the given restart has dropped.
-// It fails if GetTruncation names another restart.
+// It holds for every process that shares the checkpoint file. It fails if GetTruncation names another restart.
 func (c *Client) AcknowledgeTruncation(restart uint64) error {
-	c.reportTruncation()
+	c.reportTruncations()
+	defer c.saver.saveIfDue(context.Background())
 	return c.trust.AcknowledgeTruncation(restart)
 }
 
 // checkTruncation returns the *ForkError or the *TruncatedError that stops reads of history, or nil.
-func (c *Client) checkTruncation() error {
+func (c *Client) checkTruncation(ctx context.Context) error {
+	if c.GetTruncation() != nil {
+		c.loadSharedStateIfDue(ctx) // Another process may have acknowledged it.
+	}
 	if truncation := c.GetTruncation(); truncation != nil {
 		return cmp.Or[error](c.trust.GetFork(), truncation)
 	}
 	return c.trust.GetFork()
 }
 
-// reportTruncation passes each truncation to OnTruncation once.
-func (c *Client) reportTruncation() {
-	truncation, reported := c.GetTruncation(), c.lastTruncation.Load()
-	isNew := truncation != nil && (reported == nil || truncation.Restart > reported.Restart)
-	if isNew && c.lastTruncation.CompareAndSwap(reported, truncation) {
-		c.options.OnTruncation(truncation)
+// reportTruncations passes each range of dropped rounds to OnTruncation once, also one that another process has acknowledged.
+func (c *Client) reportTruncations() {
+	c.reportTruncation(c.GetTruncation())
+	for _, proven := range c.trust.GetTruncationLog().Proven {
+		c.reportTruncation(&proven)
+	}
+}
+
+func (c *Client) reportTruncation(truncation *TruncatedError) {
+	for truncation != nil {
+		reported := c.reportedTruncations.Load()
+		if reported.Covers(truncation) {
+			return
+		}
+		if c.reportedTruncations.CompareAndSwap(reported, new(reported.Add(*truncation))) {
+			c.options.OnTruncation(truncation)
+		}
 	}
 }
 
 // deleteUndeliverable deletes the verified rounds that lack their own certificate, or that a restart has dropped since.
 func (c *Client) deleteUndeliverable(snapshots []*Snapshot) []*Snapshot {
-	truncation := cmp.Or(c.lastTruncation.Load(), &TruncatedError{})
+	truncations := c.trust.GetTruncationLog()
 	return slices.DeleteFunc(snapshots, func(snapshot *Snapshot) bool {
-		mayBeDropped := truncation.BaseRound < snapshot.Header.Round && snapshot.Header.Round < truncation.Restart
-		return !snapshot.round.IsCertified() || mayBeDropped && !c.trust.IsVerified(snapshot.hash)
+		return !snapshot.round.IsCertified() || truncations.IsDropped(snapshot.Header.Round) && !c.trust.IsVerified(snapshot.hash)
 	})
 }

@@ -29,7 +29,7 @@ func (c *Client) ExportBundle(ctx context.Context, round uint64) (*Bundle, error
 	proof, err := tryEndpoints(ctx, c, failover.SmallRead, func(ctx context.Context, e *apiclient.Client) (*chain.HistoryProof, error) {
 		return c.newSource(e).FindHistoryProof(ctx, &anchor.Header, audit.Header.HistorySize())
 	})
-	if err := cmp.Or(c.checkTruncation(), err); err != nil {
+	if err := cmp.Or(c.checkTruncation(ctx), err); err != nil {
 		return nil, err
 	}
 	return c.completeBundle(ctx, audit, Bundle{Anchor: anchor.GetCertifiedHeader(), AnchorProof: proof})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -264,5 +265,31 @@ func TestRetryAfterSuspendsRequests(t *testing.T) {
 		}
 		require.EqualValues(t, 1, refusalCount.Load())
 		require.Less(t, time.Since(start), 12*time.Second)
+	})
+}
+
+func TestLatestReadWaitsForTheSlowerNodeOfALoadBalancer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(5)
+		balancer := newMemoryHost(network).overrideUntil(time.Now().Add(80*time.Millisecond), newHostUpToRound(network, 4))
+		requireLatestRound(t, newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), balancer), 5)
+	})
+}
+
+func TestPastRoundAfterAnUnconfirmedCheckpointSurvivesAHandover(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(0)
+		network.AddRound(chaintest.Options{Round: 100})
+		options := client.Options{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint.json")}
+		first := newMemoryClient(t, network, options, newMemoryHost(network), refuseRequest)
+		requireLatestRound(t, first, 100)
+		require.NoError(t, first.Close())
+		network.AddRounds(1)
+		network.HandOver(4, chaintest.NewPairs(3))
+		network.AddRounds(1)
+		host := newMemoryHost(network)
+		requireAuthenticPrice(t, network, newMemoryClient(t, network, options, host, host, refuseRequest), pastReads["round"], 101)
 	})
 }

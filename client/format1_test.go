@@ -146,3 +146,52 @@ func TestFilesOfTheLastReleaseOpen(t *testing.T) {
 		require.Equal(t, "106765", price.Value.String())
 	}
 }
+
+func TestFormat1SubscriptionResumesBeforeAnOldHandover(t *testing.T) {
+	t.Parallel()
+	build := func(options chaintest.Options) *apitest.Network {
+		network := newFormat1Network(2)
+		network.AddRound(options)
+		network.HandOver(4, chaintest.NewPairs(3))
+		network.HandOver(8, chaintest.NewPairs(3))
+		network.AddRound(chaintest.Options{Round: 100})
+		network.AddRounds(3)
+		return network
+	}
+	synctest.Test(t, func(t *testing.T) {
+		network, forged := build(chaintest.Options{}), build(newConstantPrices(chain.MinPrice))
+		forging := newMemoryHost(network).overridePath("/v1/stream", newHostUpToRound(forged, 3))
+		oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), forging, newMemoryHost(network))
+		subscription := oracle.Subscribe(t.Context(), 2)
+		defer subscription.Close()
+		requireRoundsFrom(t, network, subscription, 2)
+	})
+}
+
+func TestCheckpointOfFormat1HasOnlyTheKeysOfItsRelease(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newFormat1Network(1)
+		options := newOptionsWithCheckpoint(t, network)
+		network.HandOver(4, chaintest.NewPairs(3))
+		network.AddRound(chaintest.Options{Round: 100})
+		options.Now = func() time.Time { return getSampleTime(network, 70) }
+		oracle := newMemoryClient(t, network, options, newMemoryHost(network), refuseRequest)
+		requireLatestRound(t, oracle, 100)
+		require.NoError(t, oracle.Close())
+
+		var released struct {
+			FormatVersion int `json:"format_version"`
+			Header        any `json:"header"`
+			Certificate   any `json:"certificate"`
+			Terms         []struct {
+				FirstRound    uint64 `json:"first_round"`
+				CommitteeHash string `json:"committee_hash"`
+			} `json:"terms"`
+			Pending any `json:"pending"`
+		}
+		require.NoError(t, jsonfile.Read(options.CheckpointFile, &released))
+		reopened := newMemoryClient(t, network, options, refuseRequest).Checkpoint()
+		require.Equal(t, []uint64{100, 2}, []uint64{reopened.EarlyRound.Round, reopened.UnconfirmedFrom})
+	})
+}

@@ -45,9 +45,9 @@ func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) 
 }
 
 // readLatestResult returns the result of pair in the latest round. It requests that result alone, unless the client
-// already has the whole round, or only the comparison of all endpoints can tell whether the answer is the latest.
+// already has the whole round, a view needs it, or only the comparison of all endpoints can tell whether it is the latest.
 func (c *Client) readLatestResult(ctx context.Context, pair string) (pairResult, error) {
-	if root := c.trust.GetCheckpoint(); hasHistoryProofs(root) && c.getCachedRound(root.Header.Round) == nil {
+	if root := c.trust.GetCheckpoint(); hasHistoryProofs(root) && c.getCachedRound(root.Header.Round) == nil && c.views.isEmpty() {
 		result, err := c.pairReads.ShareFetch(ctx, pairRound{pair, latestRoundKey}, func(ctx context.Context) (pairResult, error) {
 			return tryEndpoints(ctx, c, failover.SmallRead, func(ctx context.Context, e *apiclient.Client) (pairResult, error) {
 				return c.fetchLatestResult(ctx, e, pair)
@@ -80,10 +80,13 @@ func (c *Client) fetchLatestResult(ctx context.Context, e *apiclient.Client, pai
 func (c *Client) findLastPrice(ctx context.Context, pair string, result pairResult) (_ *pairResult, err error) {
 	for !result.result.IsPriced() {
 		round := result.result.LastPricedRound
+		if !result.isCertified {
+			round = result.header.PreviousRound // The base of a restart proves no result.
+		} else if round == 0 {
+			round, err = c.findEarlierRound(ctx, pair, result)
+		}
 		if round == 0 {
-			if round, err = c.findEarlierRound(ctx, pair, result); round == 0 {
-				return nil, err
-			}
+			return nil, err
 		}
 		key := pairRound{pair, round}
 		var isCached bool
@@ -95,8 +98,8 @@ func (c *Client) findLastPrice(ctx context.Context, pair string, result pairResu
 		if err != nil {
 			return nil, err
 		}
-		if err := checkRound(round, result); err != nil {
-			return nil, err
+		if result.header.Round != round {
+			return nil, checkRound(round, result)
 		}
 	}
 	return &result, nil
@@ -118,10 +121,12 @@ func (c *Client) findEarlierRound(ctx context.Context, pair string, result pairR
 	case !result.isListed:
 		return c.trust.GetCheckpoint().FindHandoverRound(result.committee.FindFormerPair(pair).CommitteeHash), nil
 	}
-	if isDenied, err := c.isLastPriceDenied(ctx, pair); isDenied || err != nil {
+	needsScan := result.isListed && result.header.FormatVersion == chain.Format1
+	// Without a scan, the denial is only a shortcut.
+	if isDenied, err := c.isLastPriceDenied(ctx, pair); isDenied || err != nil && needsScan {
 		return 0, err
 	}
-	if result.isListed && result.header.FormatVersion == chain.Format1 {
+	if needsScan {
 		return c.scanFormat1Rounds(ctx, pair, result.header)
 	}
 	return c.findEarlierListing(ctx, pair, result)

@@ -249,3 +249,33 @@ func TestHungHistoryOfOneEndpointDelaysALastPriceByOneHedge(t *testing.T) {
 		}
 	})
 }
+
+func TestLastPriceOfAPairThatNeverHadOneNeedsNoHistory(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(0)
+	for range 5 {
+		network.AddRound(newConstantPrices(chain.NoPrice))
+	}
+	host := newMemoryHost(network).overridePath("/v1/prices/BTC-USD", refuseAsPruned)
+	_, err := newMemoryClient(t, network, client.Options{}, host).GetLastPrice(newContext(t), "BTC-USD")
+	require.ErrorIs(t, err, client.ErrNoPrice)
+}
+
+func TestLastPriceAdvancesAView(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(5)
+		lagging := newHostUpToRound(network, 4)
+		oracle := newMemoryClient(t, network, client.Options{}, newMemoryHost(network).overridePath("/v1/stream", lagging))
+		view := oracle.OpenView(t.Context())
+		defer view.Close()
+		waitForRound(t, view, 3)
+		_, err := oracle.GetPriceAt(t.Context(), "BTC-USD", 5)
+		require.NoError(t, err)
+		last, err := oracle.GetLastPrice(t.Context(), "BTC-USD")
+		require.NoError(t, err)
+		viewed, err := view.GetPrice("BTC-USD")
+		require.NoError(t, err)
+		require.Equal(t, last.Round, viewed.Round)
+	})
+}

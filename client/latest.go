@@ -12,9 +12,12 @@ import (
 	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/apiclient"
 	"github.com/pico-markets/oracle/internal/failover"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const latestRoundKey = 0
+
+var errBehind = errors.New("behind or a replay")
 
 // GetLatestRound returns the newest round, never one older than the client had seen before the
 // call. If no endpoint has a fresh round, a *StaleError carries the newest one.
@@ -74,7 +77,7 @@ func (c *Client) findLatestRound(ctx context.Context) (*Snapshot, error) {
 	var newestMutex sync.Mutex
 	isFlagged := map[*apiclient.Client]bool{}
 	winner, err := tryEndpoints(ctx, c, failover.LatestRead, func(ctx context.Context, e *apiclient.Client) (*apiclient.Client, error) {
-		snapshot, isFresh, err := c.fetchLatestRound(ctx, e)
+		snapshot, isFresh, err := c.fetchBalancedRound(ctx, e)
 		if err != nil {
 			return nil, err
 		}
@@ -95,6 +98,7 @@ func (c *Client) findLatestRound(ctx context.Context) (*Snapshot, error) {
 	if fork := c.trust.GetFork(); fork != nil || newest == nil {
 		return nil, cmp.Or(fork, err)
 	}
+	c.saver.saveIfDue(ctx) // A poll may have supplied the round.
 	c.views.storeSnapshot(newest)
 	return newest, nil
 }
@@ -120,6 +124,18 @@ func (c *Client) fetchLatestRound(ctx context.Context, e *apiclient.Client) (sna
 	return snapshots[0], !answer.IsFlaggedStale && !c.isStale(&answer.Round.Header), nil
 }
 
+// fetchBalancedRound repeats fetchLatestRound for up to HedgeDelay while the only endpoint is behind a fresh round.
+// It may be a load balancer, whose nodes receive each round at different times.
+func (c *Client) fetchBalancedRound(ctx context.Context, e *apiclient.Client) (snapshot *Snapshot, isFresh bool, err error) {
+	for start := time.Now(); ; {
+		snapshot, isFresh, err = c.fetchLatestRound(ctx, e)
+		mayCatchUp := errors.Is(err, errBehind) && len(c.pool.Endpoints) == 1 && !c.isStale(&c.trust.GetCheckpoint().Header)
+		if !mayCatchUp || time.Since(start) >= c.options.HedgeDelay || !ctxtime.Sleep(ctx, failover.MinRetryDelay) {
+			return snapshot, isFresh, err
+		}
+	}
+}
+
 // probeEndpoint reports whether e is fit to be asked first again.
 func (c *Client) probeEndpoint(ctx context.Context, e *apiclient.Client) bool {
 	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
@@ -143,8 +159,8 @@ func (c *Client) checkLatestRound(ctx context.Context, e *apiclient.Client, roun
 		return err
 	}
 	// A replay and an endpoint that lags have the same answer.
-	return failover.MarkBehind(fmt.Errorf("%w: round %d is behind or a replay, expected at least round %d",
-		ErrUnavailable, round.Header.Round, minRound))
+	return failover.MarkBehind(fmt.Errorf("%w: round %d is %w, expected at least round %d",
+		ErrUnavailable, round.Header.Round, errBehind, minRound))
 }
 
 // checkAge returns an error without a value if round, with the given quote time, is stale or in the future, or nil.

@@ -141,8 +141,8 @@ func (c *Client) pollLatestRound(ctx context.Context, e *apiclient.Client, done 
 		// Another endpoint may supersede this answer too.
 		snapshot = c.waitForPolls(ctx)
 	}
-	c.views.storeSnapshot(snapshot)
 	c.saver.saveIfDue(ctx)
+	c.views.storeSnapshot(snapshot)
 }
 
 // selectNewer accepts nil for either snapshot.

@@ -307,9 +307,9 @@ func TestSharedCheckpointFileKeepsATruncation(t *testing.T) {
 		clients := []*client.Client{
 			newMemoryClient(t, network, options, before, current), newMemoryClient(t, network, options, after, current),
 		}
-		for _, index := range closeOrder {
+		for position, index := range closeOrder {
 			_, err := clients[index].GetRound(t.Context(), []uint64{8, 13}[index])
-			require.NoError(t, err)
+			require.ErrorIs(t, err, []error{nil, client.ErrTruncated}[position])
 			require.NoError(t, clients[index].Close())
 		}
 		require.Equal(t, &client.TruncatedError{BaseRound: 5, Restart: 10, LostRound: 8},

@@ -116,7 +116,7 @@ func readPage[T verifiedRound](
 		}
 		return nil, fmt.Errorf("the successor of round %d is %w", page[len(page)-1].getHeader().Round, ErrNotPublished)
 	})
-	if err != nil && longest != nil && ctx.Err() == nil && cmp.Or(c.trust.CheckRoot(), c.checkTruncation()) == nil {
+	if err != nil && longest != nil && ctx.Err() == nil && cmp.Or(c.trust.CheckRoot(), c.checkTruncation(ctx)) == nil {
 		return longest, nil
 	}
 	return page, err

@@ -33,19 +33,52 @@ func newPairWindow(pair string, from, to time.Time) (pairWindow, error) {
 	return window, err
 }
 
+// maxRoundDuration is the time after its sample time within which a healthy network publishes a round of any period.
+const maxRoundDuration = 5 * time.Second
+
+// rangeEnd is how far the chain is known to reach into a range that ends at some time.
+type rangeEnd struct {
+	// newest is the newest verified header. isFinal means that no later round can be in the range.
+	newest  *chain.Header
+	isFinal bool
+	// err says why rounds of the range may be missing after newest, or is nil. A reader returns it after the known rounds.
+	err error
+}
+
+// findRangeEnd is the one rule for the end of a range: it ends without an error only at a later round, or at a current latest round.
+// That round is not current if it is stale, or if the range has ended and its next round is overdue.
+func (c *Client) findRangeEnd(ctx context.Context, toMs int64) (rangeEnd, error) {
+	if newest := &c.trust.GetCheckpoint().Header; toMs <= newest.TimestampMs+1 {
+		return rangeEnd{newest, true, nil}, nil
+	}
+	if _, err := c.readLatestRound(ctx); err != nil {
+		return rangeEnd{}, err
+	}
+	newest, nowMs := &c.trust.GetCheckpoint().Header, c.now().UnixMilli()
+	end, dueMs := rangeEnd{newest: newest, isFinal: toMs <= newest.TimestampMs+1}, c.genesis.SampleTimeMs(newest.Round+1)
+	switch stale := c.checkAge(newest.Round, c.genesis.QuoteTimeMs(newest)); {
+	case end.isFinal:
+	case stale != nil:
+		end.err = fmt.Errorf("the range may lack rounds after %s: %w", formatTime(newest.TimestampMs), stale)
+	case dueMs < toMs && toMs <= nowMs && nowMs-dueMs > maxRoundDuration.Milliseconds():
+		end.err = newUnprovenError(newest, toMs-1)
+	}
+	return end, nil
+}
+
 // FindRoundAfter returns the number r for which exactly the published rounds from r on have a header timestamp of at least at.
-// If no round has reached at yet, r follows the latest round, and isFinal is false.
+// If no round has reached at yet, r follows the latest round, and isFinal is false. If that round is also stale, or its successor
+// is overdue and at has passed, r comes with an error that matches ErrStale or ErrNotPublished. With any other error, r is 0.
 func (c *Client) FindRoundAfter(ctx context.Context, at time.Time) (round uint64, isFinal bool, err error) {
 	if at.UnixMilli() < minTimeMs {
 		return 1, true, nil
 	}
-	if at.UnixMilli() > c.trust.GetCheckpoint().Header.TimestampMs {
-		if _, err := c.GetLatestRound(ctx); err != nil && !errors.Is(err, ErrStale) {
-			return 0, false, err
-		}
-		if latest := &c.trust.GetCheckpoint().Header; at.UnixMilli() > latest.TimestampMs {
-			return latest.Round + 1, false, nil
-		}
+	end, err := c.findRangeEnd(ctx, at.UnixMilli())
+	if err != nil {
+		return 0, false, err
+	}
+	if at.UnixMilli() > end.newest.TimestampMs {
+		return end.newest.Round + 1, end.isFinal, end.err
 	}
 	timeMs := at.UnixMilli() - 1
 	rounds, err := readRoundsAround(ctx, c, timeMs, func(ctx context.Context, e *apiclient.Client, query string) ([]pairResult, error) {
@@ -61,27 +94,79 @@ func (c *Client) FindRoundAfter(ctx context.Context, at time.Time) (round uint64
 }
 
 // ReadPriceHistory yields the verified result of pair in every published round whose header timestamp is in [from, to), up to the
-// latest round. It ends after an error. Its memory does not depend on the range.
+// latest round. If rounds may be missing after that one, it ends with the error of FindRoundAfter(to).
+// It ends after an error. Its memory does not depend on the range.
 func (c *Client) ReadPriceHistory(ctx context.Context, pair string, from, to time.Time) iter.Seq2[HistoryEntry, error] {
 	return func(yield func(HistoryEntry, error) bool) {
-		var first, end uint64
-		_, err := newPairWindow(pair, from, to)
-		if err == nil {
-			end, _, err = c.FindRoundAfter(ctx, to)
+		if _, err := newPairWindow(pair, from, to); err != nil {
+			yield(HistoryEntry{}, err)
+			return
 		}
-		if err == nil {
+		end, _, endErr := c.FindRoundAfter(ctx, to)
+		first, err := end, endErr
+		if end > 0 {
 			first, _, err = c.FindRoundAfter(ctx, from)
 		}
-		if err != nil {
+		if first == 0 {
 			yield(HistoryEntry{}, err)
 			return
 		}
 		for entry, err := range c.ReadPriceHistoryByRound(ctx, pair, first, end-1) {
-			if err == nil && entry.Round >= end || !yield(entry, err) {
+			if err == nil && entry.Round >= end {
+				break
+			} else if !yield(entry, err) || err != nil {
 				return
 			}
 		}
+		if endErr != nil {
+			yield(HistoryEntry{}, endErr)
+		}
 	}
+}
+
+// readClaimedRange yields the list that readPages builds from the claims of endpoints, which must reach the given header.
+// It ends as findRangeEnd says. With an expired root of trust, which only an unverified list tolerates, that header is the genesis.
+func readClaimedRange[T any](
+	ctx context.Context, c *Client, window pairWindow, readPages func(newest *chain.Header) iter.Seq2[T, error],
+) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		end, err := c.findRangeEnd(ctx, window.toMs)
+		if errors.Is(err, ErrCheckpointExpired) {
+			end, err = rangeEnd{newest: c.genesis.Header()}, nil
+		}
+		if err != nil {
+			yieldError[T](err)(yield)
+			return
+		}
+		for item, err := range readPages(end.newest) {
+			if !yield(item, c.explainUnknownPair(ctx, window.pair, err)) || err != nil {
+				return
+			}
+		}
+		if end.err != nil {
+			yieldError[T](end.err)(yield)
+		}
+	}
+}
+
+// explainUnknownPair replaces an endpoint's unsigned refusal of pair by ErrNotListed, if the committees confirm it.
+func (c *Client) explainUnknownPair(ctx context.Context, pair string, refusal error) error {
+	if apiclient.GetErrorCode(refusal) != schema.CodeUnknownPair {
+		return refusal
+	}
+	latest, err := c.readLatestRound(ctx)
+	if err == nil {
+		_, err = c.getPairPrice(ctx, pair, latest.getPairResult(pair))
+	}
+	if errors.Is(err, ErrNotListed) && !errors.Is(err, ErrDelisted) {
+		return err
+	}
+	return refusal
+}
+
+// newShortListError rejects the last page of an endpoint that lags, so that the next one is asked.
+func newShortListError(newest *chain.Header) error {
+	return fmt.Errorf("the list ends before the verified round %d, which is %w at this endpoint", newest.Round, ErrNotPublished)
 }
 
 // ReadPriceHistoryByRound yields the verified results of pair from round first on, up to the first published round that is at least
@@ -113,12 +198,21 @@ func (c *Client) ReadUnverifiedPriceHistory(ctx context.Context, pair string, fr
 	if err != nil {
 		return yieldError[HistoryEntry](err)
 	}
-	// A span has slightly fewer periods than a page has results, because timestamps vary.
-	cursors := pageRange{window.fromMs, window.toMs, max(window.fromMs, c.genesis.GenesisTimeMs),
-		seriesPageResults * c.genesis.PeriodMs * 99 / 100}
-	return iteratePages(ctx, cursors, func(ctx context.Context, fromMs, toMs int64) (page[HistoryEntry], error) {
-		return tryEndpoints(ctx, c, failover.BulkRead, func(ctx context.Context, e *apiclient.Client) (page[HistoryEntry], error) {
-			return c.fetchSeries(ctx, e, pairWindow{window.pair, fromMs, toMs})
+	return readClaimedRange(ctx, c, window, func(newest *chain.Header) iter.Seq2[HistoryEntry, error] {
+		// A span has slightly fewer periods than a page has results, because timestamps vary.
+		cursors := pageRange{window.fromMs, window.toMs, max(window.fromMs, c.genesis.GenesisTimeMs),
+			seriesPageResults * c.genesis.PeriodMs * 99 / 100}
+		if newest.Round > 0 {
+			cursors.end = min(cursors.end, newest.TimestampMs+1)
+		}
+		return iteratePages(ctx, cursors, func(ctx context.Context, fromMs, toMs int64) (page[HistoryEntry], error) {
+			return tryEndpoints(ctx, c, failover.BulkRead, func(ctx context.Context, e *apiclient.Client) (page[HistoryEntry], error) {
+				result, err := c.fetchSeries(ctx, e, pairWindow{window.pair, fromMs, toMs})
+				if err == nil && result.next == 0 && newest.Round > 0 {
+					err = newShortListError(newest)
+				}
+				return result, err
+			})
 		})
 	})
 }

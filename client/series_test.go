@@ -178,7 +178,13 @@ func TestReadingAheadCrossesAHaltAndLeavesNoHoleAtTheLatestRound(t *testing.T) {
 		}
 	})
 	oracle = newClient(t, network, client.Options{}, lagging)
-	assert.Equal(t, expectedRounds[:6], listRounds(oracle.ReadUnverifiedPriceHistory(newContext(t), "BTC-USD", getTime(0), getTime(1e9))))
+	entries, err := collectRows(oracle.ReadUnverifiedPriceHistory(newContext(t), "BTC-USD", getTime(0), getTime(1e9)))
+	require.ErrorIs(t, err, client.ErrNotPublished)
+	for index, entry := range entries {
+		assert.Equal(t, expectedRounds[index], entry.Round)
+	}
+	oracle = newClient(t, network, client.Options{}, lagging, honest)
+	assert.Equal(t, expectedRounds, listRounds(oracle.ReadUnverifiedPriceHistory(newContext(t), "BTC-USD", getTime(0), getTime(1e9))))
 }
 
 func TestHistoryContinuesAtAnEndpointThatServesOneListAtATime(t *testing.T) {

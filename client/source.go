@@ -94,13 +94,13 @@ func (s source) verifyHeaders(ctx context.Context, headers []*chain.CertifiedHea
 	if err == nil {
 		s.client.recordArrival(headers[len(headers)-1].Round)
 	}
-	s.client.reportTruncation()
+	s.client.reportTruncations()
 	return isCertified, err
 }
 
 // tryEndpoints is failover.TryEndpoints, and keeps the client and its files in step.
 func tryEndpoints[T any](ctx context.Context, c *Client, kind failover.ReadKind, attempt failover.AttemptFunc[T]) (T, error) {
-	c.loadForkIfDue(ctx)
+	c.loadSharedStateIfDue(ctx)
 	defer c.saver.saveIfDue(ctx)
 	return failover.TryEndpoints(ctx, c.pool, kind, attempt)
 }

@@ -154,7 +154,7 @@ func (s unsharedSource) GetHandovers(ctx context.Context, hash chain.Hash) ([]ch
 // checkHistoryAccess returns why the checkpoint can prove no past round, or nil.
 func (c *Client) checkHistoryAccess(ctx context.Context) error {
 	c.confirmStaleRoot(ctx)
-	return cmp.Or(c.trust.CheckRoot(), c.checkTruncation())
+	return cmp.Or(c.trust.CheckRoot(), c.checkTruncation(ctx))
 }
 
 // readHistory is tryEndpoints for past rounds up to lastRound.
@@ -170,7 +170,7 @@ func readHistory[T any](
 	if c.advanceRootAfter(ctx, root, err) {
 		value, err = tryEndpoints(ctx, c, kind, attempt)
 	}
-	if err := cmp.Or(c.checkTruncation(), err); err != nil {
+	if err := cmp.Or(c.checkTruncation(ctx), err); err != nil {
 		return zero, err
 	}
 	return value, nil
@@ -179,8 +179,7 @@ func readHistory[T any](
 // advanceRootAfter reads the latest round if err shows that root could not prove an answer. That finds a handover,
 // a truncation or a fork behind the failure. It reports whether the checkpoint has advanced.
 func (c *Client) advanceRootAfter(ctx context.Context, root *Checkpoint, err error) (hasAdvanced bool) {
-	needsLaterCommittee := errors.Is(err, trust.ErrRetired) && c.trust.IsStale(root)
-	if !needsLaterCommittee && !errors.Is(err, errNoProof) {
+	if !errors.Is(err, trust.ErrRetired) && !errors.Is(err, errNoProof) {
 		return false
 	}
 	c.refreshRoot(ctx)

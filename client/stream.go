@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -109,11 +110,16 @@ func (s *stream) follow() error {
 // deliverRounds verifies rounds and passes them to the consumer. An error ends the stream.
 func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 	c, e := s.client, s.endpoint
-	c.loadForkIfDue(s.ctx)
+	c.loadSharedStateIfDue(s.ctx)
 	start := time.Now()
-	snapshots, err := failover.RunWithTimeout(s.ctx, c.options.RequestTimeout, func(ctx context.Context) ([]*Snapshot, error) {
-		return s.verifyRounds(ctx, rounds)
-	})
+	verifyRounds := func(ctx context.Context) ([]*Snapshot, error) { return s.verifyRounds(ctx, rounds) }
+	snapshots, err := failover.RunWithTimeout(s.ctx, c.options.RequestTimeout, verifyRounds)
+	if errors.Is(err, trust.ErrNoFormat1Proof) && !s.isAtLatest {
+		if err = s.linkFormat1Round(rounds[len(rounds)-1]); err == nil {
+			start = time.Now()
+			snapshots, err = failover.RunWithTimeout(s.ctx, c.options.RequestTimeout, verifyRounds)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -133,13 +139,13 @@ func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 	if snapshots = c.deleteUndeliverable(snapshots); len(snapshots) > 0 {
 		s.unsent = snapshots
 	}
+	c.saver.saveIfDue(s.ctx)
 	if isSuperseded := s.skipsBacklog && (hasSuccessor || len(s.rounds) > 0); !isSuperseded {
 		s.sendBatch()
 	}
 	if err := s.ctx.Err(); err != nil {
 		return err
 	}
-	c.saver.saveIfDue(s.ctx)
 
 	isLagging := s.lag.recordBatch(len(rounds), isStale, s.hasAlternative())
 	switch {
@@ -149,6 +155,24 @@ func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 		return errLagging
 	}
 	return nil
+}
+
+// linkFormat1Round proves a round of a retired committee by the headers after it. Each page has one RequestTimeout,
+// so one that is short must reach the checkpoint's committee.
+func (s *stream) linkFormat1Round(round *chain.Round) error {
+	isShort := false
+	readHeaders := func(from uint64) (headers []*chain.CertifiedHeader, _ error) {
+		if isShort {
+			return nil, fmt.Errorf("round %d is %w", from, ErrNotPublished)
+		}
+		page, err := s.endpoint.GetPairRounds(s.ctx, s.client.genesis.Committee.Pairs[0], fmt.Sprintf("from=%d", from), MaxRangeRounds)
+		for index := range page {
+			headers = append(headers, &page[index].CertifiedHeader)
+		}
+		isShort = len(page) < MaxRangeRounds
+		return headers, err
+	}
+	return s.verifier.LinkFormat1Headers(s.ctx, s.getSource(), new(chain.NewCertifiedHeader(round)), readHeaders)
 }
 
 func (s *stream) sendBatch() {
@@ -189,7 +213,7 @@ func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Sn
 		}
 		if truncation != nil {
 			c.trust.RecordTruncation(truncation)
-			c.reportTruncation()
+			c.reportTruncations()
 			return snapshots, nil
 		}
 	}

@@ -50,6 +50,11 @@ type Subscription struct {
 	cancel   context.CancelFunc
 	batches  chan []*Snapshot
 	pending  []*Snapshot
+	// lastRound is the newest round that the consumer has received, and checkedCount counts the proven truncations compared with it.
+	lastRound    uint64
+	checkedCount int
+	// lastError is the newest truncation that the consumer has received, or nil.
+	lastError *TruncatedError
 	// err is why the subscription has ended. It is set before batches is closed.
 	err error
 	// lastFailure is that of the last endpoint, for a view that has no round yet.
@@ -102,18 +107,23 @@ func (s *Subscription) Next(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.pending = batch[1:]
+	s.pending, s.lastRound = batch[1:], batch[0].Header.Round
 	return requireFresh(batch[0], nil)
 }
 
 // NextBatch waits for one or more next rounds, whatever their age.
 func (s *Subscription) NextBatch(ctx context.Context) ([]*Snapshot, error) {
 	for {
-		if err := s.client.checkTruncation(); err != nil {
+		if err := s.client.checkTruncation(ctx); err != nil {
+			s.lastError, _ = errors.AsType[*TruncatedError](err)
 			return nil, err
 		}
-		batch := s.client.deleteUndeliverable(s.pending)
-		if s.pending = nil; len(batch) > 0 {
+		s.pending = s.client.deleteUndeliverable(s.pending)
+		if truncation := s.findMissedTruncation(); truncation != nil {
+			return nil, truncation
+		}
+		if batch := s.pending; len(batch) > 0 {
+			s.pending, s.lastRound = nil, batch[len(batch)-1].Header.Round
 			s.client.refreshAgingRoot()
 			return batch, nil
 		}
@@ -126,6 +136,25 @@ func (s *Subscription) NextBatch(ctx context.Context) ([]*Snapshot, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// findMissedTruncation returns, once, a truncation of a delivered round that another process has acknowledged before
+// the consumer has learned of it, or nil.
+func (s *Subscription) findMissedTruncation() *TruncatedError {
+	for log := s.client.trust.GetTruncationLog(); s.checkedCount < len(log.Proven); {
+		truncation := log.Proven[s.checkedCount]
+		s.checkedCount++
+		truncation.LostRound = min(truncation.LostRound, s.lastRound)
+		known := log.OwnAcknowledged
+		if s.lastError != nil {
+			known = known.Add(*s.lastError)
+		}
+		if truncation.BaseRound < s.lastRound && !known.Covers(&truncation) {
+			s.lastError = &truncation
+			return cmp.Or(s.client.GetTruncation(), &truncation)
+		}
+	}
+	return nil
 }
 
 // Close ends the subscription and waits for its connection to close.

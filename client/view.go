@@ -205,3 +205,9 @@ func (s *viewSet) storeSnapshot(snapshot *Snapshot) {
 		close(state.replaced)
 	}
 }
+
+func (s *viewSet) isEmpty() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.views) == 0
+}

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,8 +59,11 @@ func NewGenesisCheckpoint(genesis *chain.Genesis) *Checkpoint {
 func ParseCheckpoint(data []byte, genesis *chain.Genesis) (*Checkpoint, error) {
 	var stored struct {
 		Checkpoint
-		// Pending was written by earlier releases of the TypeScript SDK.
-		Pending any `json:"pending"`
+		// Pending holds the early round in the form of release 0.2.2, beside headers that are ignored.
+		Pending struct {
+			Headers    any     `json:"headers"`
+			EarlyRound Arrival `json:"early_round"`
+		} `json:"pending"`
 	}
 	if err := chain.UnmarshalStrict(data, &stored); err != nil {
 		return nil, err
@@ -67,7 +71,28 @@ func ParseCheckpoint(data []byte, genesis *chain.Genesis) (*Checkpoint, error) {
 	if err := stored.validate(genesis); err != nil {
 		return nil, err
 	}
+	stored.EarlyRound = cmp.Or(stored.EarlyRound, stored.Pending.EarlyRound)
 	return &stored.Checkpoint, nil
+}
+
+// ConvertForFile returns the value to store as JSON. While the header has format 1, release 0.2.2 can still read the network, and
+// refuses later keys. That form omits the total weights, which only save requests, and UnconfirmedFrom, which the caller must keep.
+func (c *Checkpoint) ConvertForFile() any {
+	if c.Header.FormatVersion != chain.Format1 {
+		return c
+	}
+	var stored struct {
+		Checkpoint
+		Pending struct {
+			EarlyRound Arrival `json:"early_round"`
+		} `json:"pending,omitzero"`
+	}
+	stored.Checkpoint, stored.Pending.EarlyRound = *c, c.EarlyRound
+	stored.Terms, stored.EarlyRound, stored.UnconfirmedFrom = slices.Clone(c.Terms), Arrival{}, 0
+	for index := range stored.Terms {
+		stored.Terms[index].TotalWeight = 0
+	}
+	return &stored
 }
 
 // CheckRootAge returns ErrCheckpointExpired if root, a trusted header or genesis.Header(), is older

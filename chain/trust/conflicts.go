@@ -1,7 +1,6 @@
 package trust
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,7 +107,16 @@ func (v *Verifier) FindTruncation(
 			}
 		}
 	}
-	return NewTruncation(trusted, first), nil
+	truncation := NewTruncation(trusted, first)
+	if truncation == nil || truncation.BaseRound == 0 || first.PreviousHash == trusted.PreviousHash {
+		return truncation, nil
+	}
+	// A base without its own certificate may be a rival of the reader's round with that number, and its results are unknown in any case.
+	base, err := source.GetFirstHeader(ctx, truncation.BaseRound)
+	if err == nil && base.Hash() == first.PreviousHash && base.Certificate.Kind == chain.Restart {
+		truncation.BaseRound = base.PreviousRound
+	}
+	return truncation, ctx.Err()
 }
 
 // NewTruncation returns the restart that has dropped lost, if the verified header first follows that restart, or replaces lost
@@ -123,38 +131,4 @@ func NewTruncation(lost *chain.Header, first *chain.CertifiedHeader) *TruncatedE
 		return nil
 	}
 	return &TruncatedError{BaseRound: first.PreviousRound, Restart: restart, LostRound: lost.Round}
-}
-
-// MergeTruncations returns a truncation that covers both. Either may be nil.
-func MergeTruncations(a, b *TruncatedError) *TruncatedError {
-	if a == nil || b == nil {
-		return cmp.Or(a, b)
-	}
-	return &TruncatedError{min(a.BaseRound, b.BaseRound), max(a.Restart, b.Restart), max(a.LostRound, b.LostRound)}
-}
-
-// RecordTruncation adds a truncation that the caller has proven to the checkpoint, unless it was acknowledged.
-func (v *Verifier) RecordTruncation(truncation *TruncatedError) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if checkpoint := *v.GetCheckpoint(); truncation.Restart > v.acknowledgedRestart {
-		checkpoint.Truncation = MergeTruncations(checkpoint.Truncation, truncation)
-		v.storeCheckpoint(checkpoint)
-	}
-}
-
-// AcknowledgeTruncation removes the checkpoint's truncation, if it has one. It fails if that belongs to another restart.
-func (v *Verifier) AcknowledgeTruncation(restart uint64) error {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	checkpoint := *v.GetCheckpoint()
-	if checkpoint.Truncation == nil {
-		return nil
-	}
-	if checkpoint.Truncation.Restart != restart {
-		return fmt.Errorf("restart is %d, expected %d: %w", restart, checkpoint.Truncation.Restart, checkpoint.Truncation)
-	}
-	checkpoint.Truncation, v.acknowledgedRestart = nil, restart
-	v.storeCheckpoint(checkpoint)
-	return nil
 }

@@ -61,11 +61,11 @@ type Options struct {
 // Verifier holds one reader's checkpoint, which advances only to a header whose proofs are complete. It is safe for concurrent use.
 type Verifier struct {
 	options Options
-	// mutex guards acknowledgedRestart, and serializes the writes of checkpoint and fork.
-	mutex               sync.Mutex
-	checkpoint          atomic.Pointer[Checkpoint]
-	fork                atomic.Pointer[ForkError]
-	acknowledgedRestart uint64
+	// mutex serializes the writes of checkpoint, fork and truncations.
+	mutex       sync.Mutex
+	checkpoint  atomic.Pointer[Checkpoint]
+	fork        atomic.Pointer[ForkError]
+	truncations atomic.Pointer[TruncationLog]
 
 	committees *lru.Cache[chain.Hash, *chain.Committee]
 	// certificates holds valid certificates by the hash of their header.
@@ -76,6 +76,8 @@ type Verifier struct {
 	ancestors *lru.Cache[ancestorKey, struct{}]
 	// format1Headers holds accepted headers by height, because format 1 shows a fork only between neighbors.
 	format1Headers *lru.Cache[uint64, chain.CertifiedHeader]
+	// linkedHeaders holds the hashes that LinkFormat1Headers has proven.
+	linkedHeaders sync.Map
 }
 
 // ancestorKey includes the checkpoint's incarnation and format: a restart can drop a header, and format 1 proves no ancestry.
@@ -97,6 +99,7 @@ func NewVerifier(options Options) *Verifier {
 	v.certificates, _ = lru.New[chain.Hash, chain.Certificate](cachedHeaderCount)
 	v.ancestors, _ = lru.New[ancestorKey, struct{}](cachedHeaderCount)
 	v.format1Headers, _ = lru.New[uint64, chain.CertifiedHeader](cachedHeaderCount)
+	v.truncations.Store(&TruncationLog{})
 	v.storeCheckpoint(*options.Root)
 	return v
 }
@@ -219,14 +222,13 @@ func (v *Verifier) verifyLastHeader(
 func (v *Verifier) replaceCheckpoint(root *Checkpoint, next Checkpoint) (isReplaced bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	current := v.GetCheckpoint()
-	if current.Header.Round != root.Header.Round {
+	if v.GetCheckpoint().Header.Round != root.Header.Round {
 		return false
 	}
 	if next.Header.FormatVersion == chain.Format1 {
 		v.format1Headers.Add(next.Header.Height, *next.GetCertifiedHeader())
 	}
-	next.Truncation = MergeTruncations(current.Truncation, next.Truncation)
+	next.Truncation = v.logTruncation(next.Truncation)
 	v.storeCheckpoint(next)
 	return true
 }

@@ -7,6 +7,12 @@ import (
 	"github.com/pico-markets/oracle/internal/store"
 )
 
+type averageAnswer struct {
+	*chain.Average
+	// IsProvisional means that a round of the window lacks its certificate, whose arrival changes the average.
+	IsProvisional bool `json:"provisional,omitzero"`
+}
+
 // serveAverage computes from stored rounds. A client verifies it from the range with the same times.
 func (s *Server) serveAverage(w http.ResponseWriter, r *request) error {
 	pair, fromMs, toMs := r.parsePair(r.PathValue("pair")), r.getTime("from_ms"), r.getTime("to_ms")
@@ -32,7 +38,7 @@ func (s *Server) serveAverage(w http.ResponseWriter, r *request) error {
 		return store.ErrNotPublished
 	}
 	averager, wasListed := chain.NewAverager(s.options.Genesis, pair, fromMs, toMs), false
-	cacheControl := cacheForever
+	cacheControl, isProvisional := cacheForever, false
 	for index := range span.count {
 		err := s.workers.RunStep(r.Context(), func() error {
 			round, committee, err := s.rounds.readRound(span.getHeight(index))
@@ -47,7 +53,7 @@ func (s *Server) serveAverage(w http.ResponseWriter, r *request) error {
 				averager.AddRound(&round.Header, price, pairIndex >= 0)
 			} else {
 				averager.AddUncertifiedRound(&round.Header)
-				cacheControl = cacheNever
+				cacheControl, isProvisional = cacheNever, true
 			}
 			return nil
 		})
@@ -60,6 +66,6 @@ func (s *Server) serveAverage(w http.ResponseWriter, r *request) error {
 			return err
 		}
 	}
-	writeBody(w, contentJSON, cacheControl, encodeJSON(averager.ComputeAverage()))
+	writeBody(w, contentJSON, cacheControl, encodeJSON(averageAnswer{averager.ComputeAverage(), isProvisional}))
 	return nil
 }

@@ -546,6 +546,7 @@ components:
         to_ms: *integer
         average: *decimal
         covered_ms: *integer
+        provisional: {type: boolean, description: "A round of the window lacks its certificate, whose arrival changes the average."}
         round_count: *count
         first_round: *count
         last_round: *count

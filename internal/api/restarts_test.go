@@ -61,8 +61,15 @@ func TestRoundsThatARestartMayHaveDroppedAreUnknown(t *testing.T) {
 	timeMs := network.Rounds[5].Header.TimestampMs
 	getResponse(t, fmt.Sprint(node.URL, "/v1/prices/BTC-USD?time_ms=", timeMs)).requireError(t, http.StatusGone, "unknown")
 
-	average := getJSON[chain.Average](t, fmt.Sprintf("%s/v1/averages/BTC-USD?from_ms=%d&to_ms=%d", node.URL, timeMs-10, timeMs+10))
+	// The base's certificate may still arrive, and change both answers.
+	window := fmt.Sprintf("BTC-USD?from_ms=%d&to_ms=%d", timeMs-10, timeMs+10)
+	average := getJSON[struct {
+		chain.Average
+		IsProvisional bool `json:"provisional"`
+	}](t, node.URL+"/v1/averages/"+window)
 	require.Equal(t, []chain.Gap{{FromMs: timeMs - 10, ToMs: timeMs + 10, Reason: chain.GapUnknown}}, average.Gaps)
+	require.True(t, average.IsProvisional)
+	require.False(t, getJSON[schema.CandlePage](t, node.URL+"/v1/candles/"+window+"&interval_ms=20").Candles[0].IsComplete)
 }
 
 func TestOnlyVerifiersReceiveAnUncertifiedBase(t *testing.T) {

@@ -94,6 +94,13 @@ func (c *Client) GetFirstHeader(ctx context.Context, round uint64) (*chain.Certi
 	if code := GetErrorCode(err); code == schema.CodeSkipped || code == schema.CodeUnknown {
 		rounds, err = c.GetRange(ctx, round, 1)
 	}
+	if GetErrorCode(err) != "" {
+		// A node keeps the first header of each restart, also if it lacks that round.
+		list, listErr := GetJSON[schema.RestartList](ctx, c, fmt.Sprintf("/v1/restarts?after=%d", round), schema.MaxHandoverElements)
+		if listErr == nil && len(list.Restarts) > 0 && trust.CheckFirstRound(&list.Restarts[0].Header, round) == nil {
+			return &list.Restarts[0], nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -93,6 +93,9 @@ func printAudit(output io.Writer, audit *client.Audit, pair string) error {
 	if audit.IsOrphan {
 		fmt.Fprintln(table, "It is an ORPHAN: a restart has dropped it from the chain, where its number is unknown.")
 	}
+	if audit.HasRetiredSigners {
+		fmt.Fprintln(table, "Its committee has RETIRED, and no history holds an orphan, so leaked keys could have forged it.")
+	}
 	fmt.Fprintf(table, "Hash:\t%s\nTimestamp:\t%s\n", header.Hash(), formatTimestamp(header.TimestampMs))
 	fmt.Fprintf(table, "Certificate:\t%s in view %d, weight %d of %d\n", audit.Certificate.Kind, audit.Certificate.View,
 		committee.SumWeights(audit.Certificate.Signers), committee.TotalWeight())

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 )
 
@@ -22,6 +24,8 @@ const (
 type historyOptions struct {
 	tableOptions
 	roundRange
+	// The missing rounds from firstDue to lastDue are printed.
+	firstDue, lastDue uint64
 }
 
 func newHistoryCommand() *cobra.Command {
@@ -43,7 +47,9 @@ func newHistoryCommand() *cobra.Command {
 			case options.isUnverified:
 				return options.runTable(command, &reader, args, options.printUnverifiedHistory)
 			}
-			return options.runTable(command, &reader, args, options.printHistory)
+			return options.runTable(command, &reader, args, func(ctx context.Context, oracle *client.Client) error {
+				return options.printHistory(ctx, oracle, reader.options.Genesis)
+			})
 		},
 	}
 	reader.register(command)
@@ -54,13 +60,21 @@ func newHistoryCommand() *cobra.Command {
 }
 
 // resolveRange sets the round numbers. The default start is no earlier than the history of the endpoints.
-func (o *historyOptions) resolveRange(ctx context.Context, oracle *client.Client) error {
-	if _, err := o.resolveRounds(ctx, oracle); err != nil || o.from != 0 {
+func (o *historyOptions) resolveRange(ctx context.Context, oracle *client.Client, genesis *chain.Genesis) error {
+	isFinal, err := o.resolveRounds(ctx, oracle)
+	// A range by time also covers the rounds that were due in it, and are missing.
+	if o.lastDue = o.to; isFinal && !o.end.time.IsZero() {
+		o.lastDue = max(o.to, genesis.RoundAt(o.end.time.UnixMilli()-1))
+	}
+	if !o.start.time.IsZero() {
+		o.firstDue = genesis.RoundAt(o.start.time.UnixMilli()-1) + 1
+	}
+	if err != nil || o.from != 0 {
 		return err
 	}
 
 	o.from = max(o.to, defaultHistoryRounds) - defaultHistoryRounds + 1
-	_, err := oracle.GetPriceHistory(ctx, o.pairs[0], o.from, 1)
+	_, err = oracle.GetPriceHistory(ctx, o.pairs[0], o.from, 1)
 	if refusal, ok := errors.AsType[*schema.Error](err); ok && refusal.Code == schema.CodePruned && refusal.NextRound <= o.to {
 		o.from = max(o.from, refusal.NextRound)
 	}
@@ -70,14 +84,14 @@ func (o *historyOptions) resolveRange(ctx context.Context, oracle *client.Client
 func getEntryRound(entry client.HistoryEntry) int64 { return int64(entry.Round) }
 
 // printHistory fails with client.ErrNotListed if no round of the range lists one of the pairs.
-func (o *historyOptions) printHistory(ctx context.Context, oracle *client.Client) error {
-	if err := o.resolveRange(ctx, oracle); err != nil {
+func (o *historyOptions) printHistory(ctx context.Context, oracle *client.Client, genesis *chain.Genesis) error {
+	if err := o.resolveRange(ctx, oracle, genesis); err != nil {
 		return err
 	}
 	o.printHeader()
 	notListed, isListed, nextRound := map[string]error{}, map[string]bool{}, o.from
 	readEntries := func(pair string) iter.Seq2[client.HistoryEntry, error] {
-		return oracle.ReadPriceHistoryByRound(ctx, pair, o.from, o.to)
+		return oracle.ReadPriceHistoryByRound(ctx, pair, o.from, min(o.to+1, o.lastDue))
 	}
 	err := mergePairs(o.pairs, readEntries, getEntryRound, func(pair string, entry client.HistoryEntry) error {
 		o.progress.showProgress(int64(entry.Round), int64(o.from), int64(o.to))
@@ -97,7 +111,7 @@ func (o *historyOptions) printHistory(ctx context.Context, oracle *client.Client
 			err = notListed[pair]
 		}
 	}
-	return err
+	return cmp.Or(err, o.endErr)
 }
 
 func (o *historyOptions) printUnverifiedHistory(ctx context.Context, oracle *client.Client) error {
@@ -131,7 +145,7 @@ func (o *historyOptions) printMissingRounds(from uint64, entry client.HistoryEnt
 	if errors.Is(entry.Reason, client.ErrUnknown) {
 		unknownEnd = entry.Round
 	}
-	fmt.Fprint(o.output, formatMissingRounds(from-1, min(entry.Round, o.to+1), unknownEnd))
+	fmt.Fprint(o.output, formatMissingRounds(max(from, o.firstDue)-1, min(entry.Round, o.lastDue+1), unknownEnd))
 }
 
 func (o *historyOptions) printEntry(pair string, entry client.HistoryEntry) error {

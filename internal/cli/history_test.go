@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"encoding/csv"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // formatRoundTime returns the time half a period before round is due.
@@ -82,4 +84,34 @@ func TestTableCommandsNameABadFlag(t *testing.T) {
 		_, err := f.runOnline(strings.Fields(commandLine)...)
 		assert.ErrorContains(t, err, expectedMessage, commandLine)
 	}
+}
+
+func TestHistoryByTimeNamesTheGapsAtItsEnds(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	for commandLine, expected := range map[string]string{
+		"history BTC-USD --from " + f.formatRoundTime(4) + " --to " + f.formatRoundTime(6): "rounds 5 to 5 skipped\n",
+		"history BTC-USD --from " + f.formatRoundTime(6) + " --to " + f.formatRoundTime(7): "rounds 6 to 6 skipped\n",
+	} {
+		output, err := f.runOnline(strings.Fields(commandLine)...)
+		require.NoError(t, err)
+		assert.True(t, strings.HasSuffix(output, expected), output)
+	}
+}
+
+func TestRangeBeyondAStaleRoundIsPrintedAndFails(t *testing.T) {
+	f := newReaderFixture(t, time.Now().Add(-time.Hour))
+	for _, command := range []string{"history", "history --unverified", "candles", "history --to " + f.formatRoundTime(100)} {
+		f.requireOutput(command+" BTC-USD --from "+f.formatRoundTime(1), client.ErrStale, "round 7")
+	}
+}
+
+func TestWatchCallsAnUncertifiedHandoverUnknown(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	handover := f.network.HandOver(8, chaintest.NewPairs(2))
+	handover.Certificate = f.network.Restart(20)
+	f.network.Tip.Incarnation = 0 // Release 0.3.0 kept the next committee's incarnation.
+	f.network.AddRounds(1)
+	f.node.Sync(t)
+	round := handover.Header.Round
+	f.requireOutput(fmt.Sprintf("watch BTC-USD --count 2 --from %d", round-1), nil, fmt.Sprintf("rounds %d to %[1]d unknown", round))
 }

@@ -38,6 +38,8 @@ type roundRange struct {
 	start, end roundOrTimeFlag
 	// from and to are inclusive round numbers.
 	from, to uint64
+	// endErr says why rounds of the range may be missing after round to, or is nil.
+	endErr error
 }
 
 func (r *roundRange) checkOrder() error {
@@ -54,18 +56,20 @@ func (r *roundRange) checkOrder() error {
 func (r *roundRange) resolveRounds(ctx context.Context, oracle *client.Client) (isFinal bool, err error) {
 	r.from, r.to, isFinal = uint64(r.start.round), uint64(r.end.round), true
 	if !r.end.time.IsZero() {
-		if r.to, isFinal, err = oracle.FindRoundAfter(ctx, r.end.time.Time); err != nil {
-			return false, err
+		if r.to, isFinal, r.endErr = oracle.FindRoundAfter(ctx, r.end.time.Time); r.to == 0 {
+			return false, r.endErr
 		}
 		r.to--
 	} else if r.to == 0 {
-		if _, err := oracle.GetLatestRound(ctx); err != nil && !errors.Is(err, client.ErrStale) {
-			return false, err
+		if _, r.endErr = oracle.GetLatestRound(ctx); r.endErr != nil && !errors.Is(r.endErr, client.ErrStale) {
+			return false, r.endErr
 		}
 		r.to = max(oracle.Checkpoint().Header.Round, r.from)
 	}
 	if !r.start.time.IsZero() {
-		r.from, _, err = oracle.FindRoundAfter(ctx, r.start.time.Time)
+		if r.from, _, err = oracle.FindRoundAfter(ctx, r.start.time.Time); r.from == 0 {
+			return false, err
+		}
 	}
-	return isFinal, err
+	return isFinal, nil
 }

@@ -139,7 +139,9 @@ func (o *watchOptions) printRound(output io.Writer, snapshot *client.Snapshot, i
 		})
 	}
 	var text strings.Builder
-	text.WriteString(formatMissingRounds(cmp.Or(o.printedRound, header.PreviousRound), header.Round, header.Incarnation))
+	// A parent that the subscription has omitted is an uncertified base, which makes the rounds up to it unknown.
+	unknownEnd := max(header.Incarnation, header.PreviousRound+1)
+	text.WriteString(formatMissingRounds(cmp.Or(o.printedRound, header.PreviousRound), header.Round, unknownEnd))
 	o.printedRound = header.Round
 	prefix := formatRound(header.Round, snapshot.TimestampMs(), isStale)
 	if o.pairs == nil {

@@ -22,7 +22,7 @@ type Candle struct {
 	SkippedCount uint64
 	// HasUnknownRounds is true if an unknown round was due in the interval, or has its timestamp there.
 	HasUnknownRounds bool
-	// IsComplete is false if the store may lack a round of the interval, or a later round may still fall into it.
+	// IsComplete is false if the store may lack a round of the interval or its certificate, or a later round may still fall into it.
 	IsComplete bool
 }
 
@@ -95,7 +95,8 @@ func (b *candleBuilder) addEntry(entry pairEntry) {
 		b.addSkippedRounds(max(sample.PreviousRound+1, sample.Incarnation), sample.Round, sample.TimestampMs)
 		b.advanceTo(sample.TimestampMs)
 		if entry.summary = archive.NewSummary(sample.Result.Price, sample.Round); !sample.IsCertified {
-			b.candle.HasUnknownRounds, roundCount = true, 0
+			// The certificate may still arrive, and change the candle.
+			b.candle.HasUnknownRounds, b.candle.IsComplete, roundCount = true, false, 0
 		}
 	}
 	b.isInGap, b.hasRounds = false, true

@@ -24,14 +24,20 @@ func (s *Store) LastPriced(pair string, height uint64) (*chain.Round, error) {
 		}
 		index = 0
 		switch pairIndex := committee.FindPair(pair); {
+		case !stored.round.IsCertified():
+			index = stored.round.Header.Height/2 - 1 // The base of a restart proves no result.
 		case pairIndex < 0:
 			if index, err = s.findListingEnd(committee.FindFormerPair(pair)); err != nil {
 				return nil, err
 			}
 		case stored.round.Results[pairIndex].IsPriced():
-			return s.requireCertified(stored.round)
+			return stored.round, nil
 		case stored.round.Results[pairIndex].LastPricedRound != 0:
-			return s.Round(stored.round.Results[pairIndex].LastPricedRound)
+			priced, err := s.RoundAtOrAfter(stored.round.Results[pairIndex].LastPricedRound)
+			if err != nil {
+				return nil, err
+			}
+			index = priced.Header.Height / 2
 		case stored.round.Header.FormatVersion == chain.Format1:
 			if index, err = s.findFormat1PriceIndex(stored, committee, pairIndex); err != nil {
 				return nil, err

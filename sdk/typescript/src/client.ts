@@ -11,7 +11,7 @@ import { findLastPricedRound } from "./failover/last-price.js";
 import type { PairListing } from "./failover/listings.js";
 import { readAverageInputs, readRoundAtTime } from "./failover/ranges.js";
 import { Reader } from "./failover/reader.js";
-import { fetchCandlePage, iterateHistory, iteratePages, iterateSeries, readProvenCandlePage } from "./failover/series.js";
+import { iterateCandles, iterateHistory, iterateSeries } from "./failover/series.js";
 import { Subscription } from "./failover/subscription.js";
 import { readUpdate } from "./failover/update.js";
 import { type RoundSelection, selectResult, Verifier } from "./failover/verifier.js";
@@ -262,9 +262,7 @@ export class OracleClient {
     { signal }: ReadOptions = {},
   ): AsyncGenerator<Candle, void> {
     checkInteger("intervalMs", intervalMs, MAX_CANDLE_INTERVAL_MS);
-    return iteratePages(this.#reader, parseWindow(pair, from, to), signal, (source, window) =>
-      readProvenCandlePage(this.#verifier, source, window, intervalMs),
-    );
+    return iterateCandles(this.#reader, parseWindow(pair, from, to), intervalMs, true, signal);
   }
 
   /** Is `readCandles` without any proof, and so needs one request for thousands of candles. */
@@ -276,12 +274,13 @@ export class OracleClient {
     { signal }: ReadOptions = {},
   ): AsyncGenerator<Candle, void> {
     checkInteger("intervalMs", intervalMs, MAX_CANDLE_INTERVAL_MS);
-    return iteratePages(this.#reader, parseWindow(pair, from, to), signal, (source, window) =>
-      fetchCandlePage(source, window, intervalMs),
-    );
+    return iterateCandles(this.#reader, parseWindow(pair, from, to), intervalMs, false, signal);
   }
 
-  /** Yields the verified result of each certified round that lists `pair`, from `from` up to but excluding `to`, or to the latest round. */
+  /**
+   * Yields the verified result of each certified round that lists `pair`, from `from` up to but excluding `to`, or to the latest round.
+   * It then throws StaleError if that round is stale, and NotPublishedError if `to` has passed and a round before it is overdue.
+   */
   readPriceHistory(
     pair: string,
     from: Date | number,

@@ -141,34 +141,34 @@ test("a view leaves an endpoint that claims a fork and never proves it", { timeo
   assert.equal(checkCount, 1);
 });
 
-test("the requests that one stream event causes share its deadline", { timeout: 30_000 }, async (context) => {
+test("the requests that one stream event causes share its deadline", { timeout: 60_000 }, async (context) => {
   const honest = await startMockNode(context, validChain);
   const slow = await startMockNode(context, validChain, {
     intercept: (url, response) => {
       if (url.pathname === "/v1/stream") return false;
       void fetch(honest + url.pathname + url.search)
-        .then(async (answer) => response.end(await setTimeout(700, await answer.text())))
+        .then(async (answer) => response.end(await setTimeout(3500, await answer.text())))
         .catch(() => response.destroy());
       return true;
     },
   });
-  const { client, errors } = createClient([slow, honest], { requestTimeoutMs: 1000 });
+  // The honest endpoint has the same timeout for its pairings, which take about 0.3 s on an idle core.
+  const { client, errors } = createClient([slow, honest], { requestTimeoutMs: 5000 });
   assert.equal((await client.subscribe().next()).value.round, 8);
-  assert.match(getItem(errors, 0).message, /timeout after 1000 ms/);
+  assert.match(getItem(errors, 0).message, /timeout after 5000 ms/);
 });
 
-test("a slow endpoint holds back a stale answer for one timeout, not one per request", { timeout: 30_000 }, async (context) => {
+test("a slow endpoint holds back a stale answer for one timeout, not one per request", { timeout: 60_000 }, async (context) => {
   const honest = await startMockNode(context, validChain);
   let slowRequestCount = 0;
   const slow = await startMockNode(context, validChain, {
     intercept: (_, response) => {
-      slowRequestCount++;
-      // After this answer, the client asks for the round.
-      void setTimeout(1500).then(() => sendError(response, 404, "delisted"));
+      // After the first answer, the client asks for the round. That request would have its own timeout at 7.5 s.
+      if (++slowRequestCount === 1) void setTimeout(2500).then(() => sendError(response, 404, "delisted"));
       return true;
     },
   });
-  const options = { checkpoint: await createCheckpoint(context, validChain), requestTimeoutMs: 2000, ...setClock(20) };
+  const options = { checkpoint: await createCheckpoint(context, validChain), requestTimeoutMs: 5000, ...setClock(20) };
   const { client, errors } = createClient([honest, slow], options);
   await assert.rejects(client.getPrice("BTC-USD"), { code: "stale" });
   assert.match(getItem(errors, 1).message, /no answer before/);

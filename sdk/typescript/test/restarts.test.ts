@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { ForkError, GapError, type StaleError, type TruncatedError } from "../src/index.js";
 import * as chain from "./support/chain.js";
 import { collectUntil } from "./support/collect.js";
-import { createClient, formatEvents, type MockOptions, startMockNode } from "./support/mock-node.js";
+import { createClient, formatEvents, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
 import { latestReads, pastReads, resumeClient, withoutRetries } from "./support/reads.js";
 import { getItem } from "./support/vectors.js";
 
@@ -291,4 +291,26 @@ test("a round whose incarnation exceeds its number is unverifiable", async (cont
   const forged = signRound(base, 9, firstCommittee, { header: { incarnation: 10 } });
   const { client } = createClient([await startMockNode(context, [round1, base, forged])], { ...setClock(9), ...withoutRetries });
   await assert.rejects(client.getLatestRound(), /has incarnation 10/);
+});
+
+test("a truncation is found at a gateway that started after the restart", { timeout }, async (context) => {
+  const intercept: MockOptions["intercept"] = ({ pathname }, response) =>
+    pathname === "/v1/restarts"
+      ? Boolean(response.end(JSON.stringify({ restarts: newRounds.slice(0, 1) })))
+      : pathname === "/v1/rounds" && sendError(response, 410, "pruned");
+  const client = await resumeClient(
+    context,
+    lostChain,
+    [await startMockNode(context, restartedChain, { intercept })],
+    setClock(14),
+  );
+  assert.equal((await client.getLatestRound()).round, 14);
+  assert.equal(client.getTruncation()?.lostRound, 5);
+});
+
+test("a latest read waits for the slower node of a load balancer", { timeout }, async (context) => {
+  let requestCount = 0;
+  const selectBackend = () => (++requestCount === 1 ? restartedChain.slice(0, -1) : restartedChain);
+  const client = await resumeClient(context, restartedChain, [await startMockNode(context, restartedChain, { selectBackend })]);
+  assert.equal((await client.getLatestRound()).round, 14);
 });

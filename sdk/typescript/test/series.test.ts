@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Round } from "../src/chain/schema.js";
+import type { OracleClient } from "../src/index.js";
 import { extendChain, genesis, round3, round6, round7, round8, setClock, thirdCommittee, validChain } from "./support/chain.js";
 import { collectAll } from "./support/collect.js";
-import { createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
+import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
 
 const getResult = (round: Round) => round.prices.find(({ pair }) => pair === "BTC-USD");
 const getPrice = (round: Round) => ({ price: getResult(round)?.price, round: round.round });
@@ -33,7 +34,7 @@ test("a forged candle fails over to the next endpoint", async (context) => {
   const honest = await startMockNode(
     context,
     validChain,
-    servePages("candles", () => ({ candles: [candle] })),
+    servePages("candles", () => ({ candles: [candle], reaches_end: true })),
   );
   const forgeries = {
     "another price": { candles: [createCandle(round3, { price: "12345", round: 3 })] },
@@ -50,7 +51,7 @@ test("a forged candle fails over to the next endpoint", async (context) => {
       await startMockNode(
         context,
         validChain,
-        servePages("candles", () => page),
+        servePages("candles", () => ({ ...page, reaches_end: true })),
       ),
       honest,
     ]);
@@ -91,7 +92,7 @@ test("an unverified history follows its pages, omits an uncertified base, and re
     const row = rows.find(({ timestamp_ms }) => timestamp_ms >= startMs);
     return row
       ? { results: [row.round === 6 ? { ...row, status: "unknown" } : row], next_from_ms: row.timestamp_ms + 1 }
-      : { results: [] };
+      : { results: [], reaches_end: true };
   };
   const readRows = async (options: MockOptions) =>
     collectAll(
@@ -109,7 +110,7 @@ test("an unverified history follows its pages, omits an uncertified base, and re
   await assert.rejects(readRows(servePages("series", () => getPage(fromMs))), { code: "unverifiable" });
 });
 
-test("reading ahead crosses a halt, and ends at a span that the endpoint has not completed", async (context) => {
+test("reading ahead crosses a halt, and fails at a span that the endpoint has not completed", async (context) => {
   const expectedRounds = [989, 990, 991, 4950, 4951, 20_000, 20_001];
   const rounds = [
     ...validChain,
@@ -127,7 +128,11 @@ test("reading ahead crosses a halt, and ends at a span that the endpoint has not
       const selected = rounds.filter(({ timestamp_ms }) => timestamp_ms >= from && timestamp_ms < to);
       const results = selected.map((round) => ({ ...getResult(round), round: round.round, timestamp_ms: round.timestamp_ms }));
       const lastIndex = results.findIndex(({ round }) => round === lastRound);
-      response.end(JSON.stringify(lastIndex < 0 ? { results, reaches_end: true } : { results: results.slice(0, lastIndex + 1) }));
+      response.end(
+        JSON.stringify(
+          lastIndex < 0 || lastRound === 20_001 ? { results, reaches_end: true } : { results: results.slice(0, lastIndex + 1) },
+        ),
+      );
       return true;
     };
     const { client } = createClient([await startMockNode(context, rounds, { intercept })], setClock(20_001));
@@ -135,12 +140,13 @@ test("reading ahead crosses a halt, and ends at a span that the endpoint has not
   };
   assert.deepEqual(await listRounds("readPriceHistory", 20_001), expectedRounds);
   assert.deepEqual(await listRounds("readUnverifiedPriceHistory", 20_001), expectedRounds);
-  assert.deepEqual(await listRounds("readUnverifiedPriceHistory", 4950), expectedRounds.slice(0, 4));
+  await assert.rejects(listRounds("readUnverifiedPriceHistory", 4950), { code: "not_published" });
 });
 
 test("a history continues at an endpoint that serves one list at a time", async (context) => {
   let [isBusy, refusalCount] = [false, 0];
-  const intercept: MockOptions["intercept"] = ({ searchParams: query }, response) => {
+  const intercept: MockOptions["intercept"] = ({ pathname, searchParams: query }, response) => {
+    if (!pathname.startsWith("/v1/series")) return false;
     if (isBusy && ++refusalCount > 0) return sendError(response.setHeader("Retry-After", "1"), 503, "overloaded");
     isBusy = true;
     setTimeout(() => {
@@ -150,7 +156,75 @@ test("a history continues at an endpoint that serves one list at a time", async 
     }, 200);
     return true;
   };
-  const { client } = createClient([await startMockNode(context, validChain, { intercept })]);
+  const rounds = [...validChain, ...extendChain(round8, thirdCommittee, [[30_000]])];
+  const { client } = createClient([await startMockNode(context, rounds, { intercept })], setClock(30_000));
   const results = await collectAll(client.readUnverifiedPriceHistory("BTC-USD", fromMs, fromMs + 5 * 4950 * genesis.periodMs));
   assert.deepEqual([results.length, refusalCount > 0], [5, true]);
 });
+
+/** Answers the routes of candles and series as a node that has `rounds`, of which it lacks those before `firstRound`. */
+function serveRanges(rounds: Round[], firstRound = 0): MockOptions {
+  const lastMs = rounds.at(-1)?.timestamp_ms ?? 0;
+  return {
+    intercept: ({ pathname, searchParams: query }, response) => {
+      const [, , route, pair] = pathname.split("/");
+      if (route !== "series" && route !== "candles") return false;
+      if (pair !== "BTC-USD") return sendError(response, 404, "unknown_pair");
+      const [from = 0, to = 0, intervalMs = 0] = ["from_ms", "to_ms", "interval_ms"].map((name) => Number(query.get(name)));
+      const selected = rounds.filter(({ timestamp_ms }) => timestamp_ms >= from && timestamp_ms < to);
+      if (route === "series" && selected.some(({ round }) => round < firstRound)) return sendError(response, 410, "pruned");
+      const results = selected.map((round) => ({ ...getResult(round), round: round.round, timestamp_ms: round.timestamp_ms }));
+      const candles = [];
+      for (let startMs = from; route === "candles" && startMs < Math.min(to, lastMs + 1); startMs += intervalMs) {
+        const round = selected.find(({ timestamp_ms }) => timestamp_ms === startMs);
+        const isStored = round !== undefined && round.round >= firstRound;
+        candles.push({ ...(isStored ? createCandle(round) : { priced_count: 0, complete: !round }), start_ms: startMs });
+      }
+      return Boolean(response.end(JSON.stringify({ results, candles, reaches_end: to <= lastMs + 1 })));
+    },
+  };
+}
+
+/** Appends the round of each price to `rounds`. */
+async function collectRounds(
+  client: OracleClient,
+  method: (typeof rangeMethods)[number],
+  pair: string,
+  to: number,
+  rounds: number[],
+) {
+  for await (const item of client[method](
+    pair,
+    fromMs,
+    to,
+    ...((method.endsWith("Candles") ? [genesis.periodMs] : []) as [never]),
+  ))
+    if ("round" in item) rounds.push(item.round);
+    else if (item.close) rounds.push(item.close.round);
+  return rounds;
+}
+
+const rangeMethods = ["readPriceHistory", "readUnverifiedPriceHistory", "readCandles", "readUnverifiedCandles"] as const;
+
+for (const method of rangeMethods) {
+  test(`${method} ends with an error if it may lack rounds, or its pair is misspelled`, async (context) => {
+    const url = await startMockNode(context, validChain, serveRanges(validChain));
+    const rounds: number[] = [];
+    await assert.rejects(collectRounds(createClient([url], setClock(100)).client, method, "BTC-USD", toMs + 1000, rounds), {
+      code: "stale",
+    });
+    assert.deepEqual(rounds, [3, 6, 7, 8]);
+    await assert.rejects(collectRounds(createClient([url]).client, method, "BCT-USD", toMs, []), { code: "unknown_pair" });
+  });
+
+  test(`${method} continues at the endpoint that has its rounds`, async (context) => {
+    const [checkpoint, lagging] = [await createCheckpoint(context, validChain), validChain.slice(0, 3)];
+    const complete = await startMockNode(context, validChain, serveRanges(validChain));
+    for (const [rounds, firstRound] of [[lagging, 0] as const, [validChain, 7] as const]) {
+      const { client } = createClient([await startMockNode(context, rounds, serveRanges(rounds, firstRound)), complete], {
+        checkpoint,
+      });
+      assert.deepEqual(await collectRounds(client, method, "BTC-USD", toMs, []), [3, 6, 7]);
+    }
+  });
+}

@@ -4,6 +4,8 @@ import type { ServerResponse } from "node:http";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { inspect, promisify } from "node:util";
+import { Endpoint } from "../src/transport/endpoint.js";
+import { fetchCertificate, fetchRound } from "../src/transport/routes.js";
 import { genesis, genesisText, validChain } from "./support/chain.js";
 import { createClient, type MockOptions, sendError, startMockNode, startServer } from "./support/mock-node.js";
 import { resumeClient } from "./support/reads.js";
@@ -108,4 +110,15 @@ test("a process exits although an endpoint hangs", { timeout }, async (context) 
   const nodeArguments = ["--import", "tsx", "--input-type", "module", "--eval", program];
   const { stdout } = await promisify(execFile)(process.execPath, nodeArguments, { signal: context.signal });
   assert.equal(stdout, "8\n");
+});
+
+test("the Retry-After of an optional certificate blocks neither the latest price nor history", async (context) => {
+  const url = await startMockNode(context, validChain, {
+    intercept: ({ pathname }, response) =>
+      pathname.endsWith("/certificate") && sendError(response.setHeader("retry-after", 60), 503, "overloaded"),
+  });
+  const source = { endpoint: new Endpoint(url, 60_000, 60_000), signal: undefined };
+  await assert.rejects(fetchCertificate(source, 7), /overloaded/);
+  assert.equal((await fetchRound(source, undefined, {})).round.round, 8);
+  assert.equal((await fetchRound(source, undefined, { round: 7 })).round.round, 7);
 });

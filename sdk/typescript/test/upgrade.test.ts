@@ -3,6 +3,7 @@ import { test } from "node:test";
 import type { Checkpoint, Round } from "../src/chain/schema.js";
 import { ForkError } from "../src/index.js";
 import * as chain from "./support/chain.js";
+import { collectUntil } from "./support/collect.js";
 import {
   createCheckpoint,
   createClient,
@@ -143,4 +144,17 @@ test("a checkpoint with the pending checks of an earlier release opens, and keep
 
   const newer = JSON.stringify({ ...stored, format_version: 4 });
   assert.throws(() => createClient(["http://127.0.0.1"], { checkpoint: newer }), { code: "unsupported_format" });
+});
+
+test("a subscription of format 1 resumes before an old handover", { timeout }, async (context) => {
+  const rounds = oldChain.filter((round) => round.format_version === 1);
+  const client = await resumeClient(context, rounds, [await startMockNode(context, rounds)]);
+  const snapshots = await collectUntil(client.subscribe({ from: 1 }), ({ round }) => round === getItem(rounds, -1).round);
+  assert.equal(snapshots.length, rounds.length);
+});
+
+test("a checkpoint of format 1 has only the keys of its release", { timeout }, async (context) => {
+  const checkpoint = JSON.parse(await createCheckpoint(context, oldChain.slice(0, 25))) as Checkpoint;
+  assert.deepEqual(Object.keys(checkpoint), ["format_version", "header", "certificate", "terms"]);
+  assert.deepEqual(new Set(checkpoint.terms.flatMap(Object.keys)), new Set(["first_round", "committee_hash"]));
 });

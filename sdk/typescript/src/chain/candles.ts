@@ -33,6 +33,7 @@ const seriesResultSchema = v.object({
 });
 export const candlePageSchema = v.object({
   candles: defineList(candleSchema, MAX_PAGE_LENGTH),
+  reaches_end: v.optional(v.boolean()),
   next_from_ms: v.optional(defineInteger()),
 });
 export const seriesPageSchema = v.object({
@@ -58,7 +59,7 @@ export interface Candle {
   /** The counts of rounds are never verified. */
   readonly pricedCount: number;
   readonly gaps: { readonly noPrice: number; readonly notListed: number; readonly skipped: number; readonly hasUnknown: boolean };
-  /** False while the interval is open, or if the endpoint lacks some of its rounds. */
+  /** False while the interval is open, or if every endpoint lacks some of its rounds or certificates. */
   readonly isComplete: boolean;
 }
 

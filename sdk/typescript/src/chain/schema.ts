@@ -159,6 +159,7 @@ export const roundSchema = v.object({ ...answerFields, prices: defineList(result
 export const pairAnswerSchema = v.object({ ...answerFields, ...resultSchema.entries });
 export const rangeSchema = v.object({ rounds: defineList(roundSchema, MAX_RANGE_ROUNDS) });
 export const handoversSchema = v.object({ handovers: defineList(certifiedHeaderSchema, MAX_HANDOVER_PAGE_LENGTH) });
+export const restartsSchema = v.object({ restarts: defineList(certifiedHeaderSchema, MAX_HANDOVER_PAGE_LENGTH) });
 export const forksSchema = v.object({
   forks: v.array(v.object({ stored: certifiedHeaderSchema, conflicting: certifiedHeaderSchema })),
 });

@@ -1,7 +1,7 @@
 import { MAX_RANGE_ROUNDS } from "../chain/schema.js";
 import type { Snapshot } from "../trust/snapshot.js";
 import type { Signal } from "../util/cancellation.js";
-import { UnavailableError } from "../util/errors.js";
+import { UnavailableError, UnknownError } from "../util/errors.js";
 import { readRounds } from "./ranges.js";
 import type { Reader } from "./reader.js";
 import { selectResult } from "./verifier.js";
@@ -30,18 +30,26 @@ async function searchFormat1Rounds(reader: Reader, pair: string, unpriced: Snaps
 
 /** Returns the newest round up to `latest` that prices `pair`, in any of its listings, or undefined if it is proven that none does. */
 export async function findLastPricedRound(reader: Reader, pair: string, latest: Snapshot, signal: Signal) {
-  const getRound = async (round: number | undefined) =>
-    round === undefined ? undefined : reader.getRound(round, selectResult(pair), signal);
-  const searchListing = async (last: Snapshot) => {
-    if (isPriced(last, pair)) return last;
-    if (last.header.format_version === 1) return searchFormat1Rounds(reader, pair, last, signal);
-    return getRound(last.getHistoricalResult(pair).lastPricedRound);
+  /** The base of a restart without its own certificate proves no result, so this returns its nearest certified ancestor. */
+  const getRound = async (round: number | undefined): Promise<Snapshot | undefined> => {
+    if (round === undefined || round === 0) return undefined;
+    return reader.getRound(round, selectResult(pair), signal).catch(async (error: unknown) => {
+      if (!(error instanceof UnknownError)) throw error;
+      const range = { from: round, limit: 1, ...selectResult(pair) };
+      const [base] = await reader.runRead("lookup", signal, (source) => readRounds(reader.verifier, source, range));
+      if (base?.header.round !== round) throw error;
+      return base.snapshot ?? getRound(base.header.previous_round);
+    });
   };
 
   for (let last: Snapshot | undefined = latest; last !== undefined;) {
-    const priced = last.isListed(pair) ? await searchListing(last) : undefined;
+    if (isPriced(last, pair)) return last;
+    const isListed: boolean = last.isListed(pair);
+    const priced =
+      isListed && last.header.format_version === 1 ? await searchFormat1Rounds(reader, pair, last, signal) : undefined;
     if (priced !== undefined) return priced;
-    last = await getRound(await reader.listings.findLastListedRound(last.round, pair, signal));
+    const namedRound: number | undefined = isListed ? last.getHistoricalResult(pair).lastPricedRound : undefined;
+    last = await getRound(namedRound ?? (await reader.listings.findLastListedRound(last.round, pair, signal)));
   }
   return undefined;
 }

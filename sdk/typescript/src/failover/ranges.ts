@@ -122,8 +122,11 @@ export async function readRoundAtTime(verifier: Verifier, source: Source, timeMs
   for await (const entry of readRange(verifier, source, { fromMs: timeMs, toMs: timeMs, ...selection })) {
     const { timestamp_ms, previous_round, incarnation, round } = entry.header;
     if (timestamp_ms <= timeMs) newest = entry;
-    else if (previous_round + 1 < incarnation && timeMs >= verifier.genesis.getSampleTimeMs(previous_round + 1))
-      return new UnknownError(previous_round + 1, round);
+    // As in an average, a round counts for one period if the next one may be lost. An uncertified header proves no gap before it.
+    else if (newest && round > previous_round + 1 && timeMs >= newest.header.timestamp_ms + verifier.genesis.periodMs) {
+      if (previous_round + 1 < incarnation) return new UnknownError(previous_round + 1, round);
+      if (entry.snapshot === undefined) return new UnknownError(previous_round + 1, undefined);
+    }
   }
   if (newest === undefined) return new BeforeFirstRoundError(`time ${timeMs} precedes the first round`);
   return newest.snapshot ?? new UnknownError(newest.header.round, undefined);

@@ -1,9 +1,9 @@
 import pLimit from "p-limit";
-import type { Endpoint } from "../transport/endpoint.js";
+import type { Endpoint, Source } from "../transport/endpoint.js";
 import type { Pairs } from "../chain/schema.js";
 import { Snapshot, StaleError } from "../trust/snapshot.js";
 import { setBounded } from "../util/bounded-map.js";
-import { raceSignal, type Signal } from "../util/cancellation.js";
+import { raceSignal, type Signal, sleep } from "../util/cancellation.js";
 import { EndpointError, NotPublishedError, type OracleError, UnavailableError } from "../util/errors.js";
 import { SharedRequests } from "../util/shared-requests.js";
 import { Listings } from "./listings.js";
@@ -11,12 +11,14 @@ import { OverduePolls } from "./polls.js";
 import { type EndpointErrorHandler, EndpointPool, type Read, type ReadKind } from "./pool.js";
 import { type RangeEntry, readRounds } from "./ranges.js";
 import { readLatestRound, readRound } from "./reads.js";
-import type { RoundSelection, Verifier } from "./verifier.js";
+import { BehindError, type RoundSelection, type Verifier } from "./verifier.js";
 import { ViewSet } from "./view-set.js";
 
 const MAX_CONCURRENT_LATEST_READS = 8;
 const MAX_CONCURRENT_HISTORY_READS = 32;
 const MAX_CACHED_ROUND_COUNT = 64;
+const MAX_CATCH_UP_MS = 500;
+const CATCH_UP_INTERVAL_MS = 25;
 const CHECKPOINT_REFRESH_INTERVAL_MS = 60_000;
 
 type RoundSelector = number | "latest";
@@ -188,7 +190,7 @@ export class Reader {
     return this.runRead("latest", signal, async (source) => {
       const { endpoint } = source;
       try {
-        return { endpoint, snapshot: await readLatestRound(this.verifier, source, pairs, known) };
+        return { endpoint, snapshot: await this.#readBalancedRound(source, pairs, known) };
       } catch (error) {
         // A node also flags a current round as stale for a while after its start.
         if (!(error instanceof StaleError) || error.snapshot.isStale || this.polls.isOverdue(error.snapshot.round + 1))
@@ -196,6 +198,21 @@ export class Reader {
         return { endpoint, snapshot: error.snapshot, staleFlag: error };
       }
     });
+  }
+
+  /** The only endpoint may be a load balancer, whose nodes receive each round at different times, so it gets time to catch up. */
+  async #readBalancedRound(source: Source, pairs: Pairs, known: Snapshot | undefined): Promise<Snapshot> {
+    const { trust, endpointSet } = this.verifier;
+    for (let deadlineMs: number | undefined; ;) {
+      try {
+        return await readLatestRound(this.verifier, source, pairs, known);
+      } catch (error) {
+        const mayCatchUp = error instanceof BehindError && endpointSet.endpoints.length === 1 && !trust.isStale;
+        deadlineMs ??= performance.now() + Math.min(endpointSet.hedgeDelayMs, MAX_CATCH_UP_MS);
+        if (!mayCatchUp || performance.now() >= deadlineMs) throw error;
+      }
+      await sleep(CATCH_UP_INTERVAL_MS, source.signal);
+    }
   }
 
   /** Waits up to a hedge delay for a newer round of another endpoint. */

@@ -9,12 +9,19 @@ import {
   seriesPageSchema,
 } from "../chain/candles.js";
 import { MAX_JSON_LENGTH } from "../chain/json.js";
-import { MAX_RANGE_ROUNDS } from "../chain/schema.js";
+import { type Header, MAX_RANGE_ROUNDS } from "../chain/schema.js";
 import { createResult, type Result } from "../chain/values.js";
-import type { Source } from "../transport/endpoint.js";
-import { Snapshot, StaleError } from "../trust/snapshot.js";
+import { hasApiCode, ignoreEndpointError, type Source } from "../transport/endpoint.js";
+import { FutureError, Snapshot, StaleError } from "../trust/snapshot.js";
 import { RequestScope, type Signal, sleep } from "../util/cancellation.js";
-import { UnavailableError, UnverifiableError } from "../util/errors.js";
+import {
+  EndpointError,
+  NotListedError,
+  NotPublishedError,
+  PrunedError,
+  UnavailableError,
+  UnverifiableError,
+} from "../util/errors.js";
 import { readRange } from "./ranges.js";
 import type { Reader } from "./reader.js";
 import { readRound } from "./reads.js";
@@ -26,6 +33,8 @@ const MAX_CONCURRENT_PROOF_COUNT = 4;
 const MAX_PAGES_AHEAD = 3;
 /** A node's Retry-After. */
 const RETRY_DELAY_MS = 1000;
+/** A healthy network publishes a round of any period within this time after its sample time. */
+const MAX_ROUND_DURATION_MS = 5000;
 
 /** The rounds of a canonical `pair` with `fromMs <= timestamp_ms < toMs`. */
 export interface PairWindow {
@@ -40,13 +49,70 @@ interface Page<Item> {
   nextFromMs: number | undefined;
 }
 
-type PageReader<Item> = (source: Source, window: PairWindow) => Promise<Page<Item>>;
+type PageReader<Item> = (window: PairWindow, signal: Signal) => Promise<Page<Item>>;
+
+const readLatestRound = (reader: Reader, pairs: string[], signal: Signal) =>
+  reader.getRound("latest", { pairs }, signal).catch((error: unknown) => {
+    if (error instanceof StaleError) return error.snapshot;
+    throw error;
+  });
+
+/** Throws NotListedError if the committees show that `pair` has never been listed. */
+async function checkListed(reader: Reader, pair: string, signal: Signal): Promise<void> {
+  const { trust, probePairs } = reader.verifier;
+  if (trust.wasListed(pair, trust.newestRound)) return;
+  const { round } = await readLatestRound(reader, probePairs, signal);
+  await reader.listings.loadVersion1Committees(signal).catch(ignoreEndpointError);
+  if (!trust.wasListed(pair, round)) throw new NotListedError(pair, round);
+}
+
+/**
+ * The one rule for the end of a range: it ends without an error only at a later round, or at a current latest round.
+ * That round is not current if it is stale, or if the range has ended and its next round is overdue.
+ */
+async function* iterateRange<Item>(
+  reader: Reader,
+  { pair, toMs }: PairWindow,
+  signal: Signal,
+  iterateItems: (newest: Header) => AsyncGenerator<Item, void>,
+): AsyncGenerator<Item, void> {
+  const { trust, genesis, probePairs } = reader.verifier;
+  const latest = toMs > trust.newestHeader.timestamp_ms + 1 ? await readLatestRound(reader, probePairs, signal) : undefined;
+  const newest = latest?.header ?? trust.newestHeader;
+  const [nowMs, dueMs] = [trust.options.now(), genesis.getSampleTimeMs(newest.round + 1)];
+  let endError: Error | undefined;
+  if (latest !== undefined && toMs > newest.timestamp_ms + 1) {
+    if (latest.isStale) endError = new (latest.ageMs > genesis.maxAgeMs ? StaleError : FutureError)(latest, latest.ageMs);
+    else if (dueMs < toMs && toMs <= nowMs && nowMs - dueMs > MAX_ROUND_DURATION_MS)
+      endError = new NotPublishedError(`round ${newest.round + 1} is overdue, so the range is not final`);
+  }
+
+  let isEmpty = true;
+  try {
+    for await (const item of iterateItems(newest)) {
+      isEmpty = false;
+      yield item;
+    }
+  } catch (error) {
+    // An endpoint's refusal of the pair is unsigned.
+    const causes =
+      error instanceof EndpointError && error.cause instanceof AggregateError ? (error.cause.errors as unknown[]) : [];
+    if (causes.some((cause) => hasApiCode(cause, "unknown_pair"))) await checkListed(reader, pair, signal);
+    throw error;
+  }
+  if (isEmpty) await checkListed(reader, pair, signal);
+  if (endError !== undefined) throw endError;
+}
+
+/** Rejects the last page of an endpoint that lags, so that the next one is asked. */
+const createShortListError = ({ round }: Header) =>
+  new NotPublishedError(`the list ends before the verified round ${round}, which this endpoint lacks`);
 
 /**
  * Yields the items of each page, which may each come from another endpoint. No page crosses a multiple of `spanMs` after the start,
  * so that it can read MAX_PAGES_AHEAD of them at once.
  */
-export async function* iteratePages<Item>(
+async function* iteratePages<Item>(
   reader: Reader,
   window: PairWindow,
   signal: Signal,
@@ -62,7 +128,7 @@ export async function* iteratePages<Item>(
   const startRead = (fromMs: number) => {
     reader.verifier.trust.checkAcknowledged();
     const rest = { ...window, fromMs, toMs: findPageEnd(fromMs) };
-    const page = pending.get(fromMs) ?? reader.runRead("range", scope.signal, (source) => readPage(source, rest));
+    const page = pending.get(fromMs) ?? readPage(rest, scope.signal);
     // The loop awaits it, unless it is skipped or the caller leaves first.
     page.catch(() => undefined);
     pending.set(fromMs, page);
@@ -97,25 +163,41 @@ function checkContinuation(nextFromMs: number | undefined, endMs: number, { from
     throw new UnverifiableError(`next_from_ms is ${nextFromMs} after a page that ends at ${endMs}`);
 }
 
-export async function fetchCandlePage(
+/** An endpoint must have the rounds up to `newest`. */
+interface CandleQuery {
+  intervalMs: number;
+  newest: Header;
+}
+
+async function fetchCandlePage(
   { endpoint, signal }: Source,
   window: PairWindow,
-  intervalMs: number,
+  { intervalMs, newest }: CandleQuery,
   limit = MAX_PAGE_LENGTH,
 ): Promise<Page<Candle>> {
   const { pair, fromMs, toMs } = window;
   const query = { from_ms: fromMs, to_ms: toMs, interval_ms: intervalMs, limit };
   const request = { path: `candles/${pair}`, query, maxLength: MAX_JSON_LENGTH };
-  const { candles, next_from_ms: nextFromMs } = await endpoint.getJson(candlePageSchema, request, signal);
+  const {
+    candles,
+    next_from_ms: nextFromMs,
+    reaches_end: reachesEnd,
+  } = await endpoint.getJson(candlePageSchema, request, signal);
   const maxCount = Math.min(limit, Math.ceil((toMs - fromMs) / intervalMs));
   if (candles.length > maxCount) throw new UnverifiableError(`page has ${candles.length} candles, expected at most ${maxCount}`);
-  checkContinuation(nextFromMs, fromMs + candles.length * intervalMs, window);
-  return { items: candles.map((candle, index) => createCandle(candle, pair, fromMs + index * intervalMs)), nextFromMs };
+  const endMs = fromMs + candles.length * intervalMs;
+  checkContinuation(nextFromMs, endMs, window);
+  const items = candles.map((candle, index) => createCandle(candle, pair, fromMs + index * intervalMs));
+  // The last candle of a current endpoint holds the newest round, or the range ends before that.
+  const isShort = endMs <= Math.min(newest.timestamp_ms, toMs - 1) || (toMs <= newest.timestamp_ms + 1 && !reachesEnd);
+  if (nextFromMs === undefined && isShort) throw createShortListError(newest);
+  return { items, nextFromMs };
 }
 
 /** Fetches the round of each price from the same endpoint, so that a forged candle counts as its failure. */
-export async function readProvenCandlePage(verifier: Verifier, source: Source, window: PairWindow, intervalMs: number) {
-  const page = await fetchCandlePage(source, window, intervalMs, PROVEN_PAGE_LENGTH);
+async function readProvenCandlePage(verifier: Verifier, source: Source, window: PairWindow, query: CandleQuery) {
+  const { intervalMs } = query;
+  const page = await fetchCandlePage(source, window, query, PROVEN_PAGE_LENGTH);
   const provePrice = async ({ pair, startMs }: Candle, { price, round }: CandlePrice) => {
     const snapshot = await readRound(verifier, source, { round, ...selectResult(pair) });
     const isProven = snapshot instanceof Snapshot && snapshot.findHistoricalPrice(pair)?.value === price;
@@ -133,8 +215,44 @@ export async function readProvenCandlePage(verifier: Verifier, source: Source, w
   return page;
 }
 
-/** Omits an uncertified base. */
-async function fetchSeriesPage({ genesis }: Verifier, { endpoint, signal }: Source, window: PairWindow): Promise<Page<Result>> {
+const countRounds = (page: Page<Candle> | undefined) =>
+  page?.items.slice(0, 1).reduce((sum, { pricedCount, gaps }) => sum + pricedCount + gaps.noPrice + gaps.notListed, 0) ?? -1;
+
+/** Returns an incomplete candle of a closed interval only if no endpoint has a complete one. */
+async function readCandlePage(reader: Reader, window: PairWindow, query: CandleQuery, needsProofs: boolean, signal: Signal) {
+  const { verifier } = reader;
+  const lacksRounds = ({ isComplete, startMs }: Candle) =>
+    !isComplete && Math.min(startMs + query.intervalMs, window.toMs) <= query.newest.timestamp_ms + 1;
+  let best: Page<Candle> | undefined;
+  const readPage = async (source: Source): Promise<Page<Candle>> => {
+    const page = await (needsProofs
+      ? readProvenCandlePage(verifier, source, window, query)
+      : fetchCandlePage(source, window, query));
+    const index = verifier.endpointSet.endpoints.length > 1 ? page.items.findIndex(lacksRounds) : -1;
+    if (index < 0) return page;
+    if (index > 0) return { items: page.items.slice(0, index), nextFromMs: window.fromMs + index * query.intervalMs };
+    if (countRounds(page) > countRounds(best)) best = page;
+    throw new PrunedError(`the candle at ${window.fromMs} is incomplete`);
+  };
+  return reader.runRead("range", signal, readPage).catch((error: unknown) => {
+    if (error instanceof EndpointError && best !== undefined) return best;
+    throw error;
+  });
+}
+
+export const iterateCandles = (reader: Reader, window: PairWindow, intervalMs: number, needsProofs: boolean, signal: Signal) =>
+  iterateRange(reader, window, signal, (newest) =>
+    iteratePages(reader, window, signal, (rest, pageSignal) =>
+      readCandlePage(reader, rest, { intervalMs, newest }, needsProofs, pageSignal),
+    ),
+  );
+
+/** Omits an uncertified base. `window` ends at a verified round or earlier. */
+async function fetchSeriesPage(
+  { genesis, trust }: Verifier,
+  { endpoint, signal }: Source,
+  window: PairWindow,
+): Promise<Page<Result>> {
   const { pair, fromMs, toMs } = window;
   const request = {
     path: `series/${pair}`,
@@ -155,20 +273,32 @@ async function fetchSeriesPage({ genesis }: Verifier, { endpoint, signal }: Sour
     if (row.status !== "unknown") items.push(createResult(row, row.round, genesis.getQuoteTimeMs(row)));
   }
   checkContinuation(nextFromMs, endMs, window);
-  return { items, nextFromMs: nextFromMs ?? (reachesEnd ? toMs : undefined) };
+  if (nextFromMs === undefined && !reachesEnd) throw createShortListError(trust.newestHeader);
+  return { items, nextFromMs: nextFromMs ?? toMs };
 }
 
 /** A span has slightly fewer periods than a page has rounds, because timestamps vary. */
 const computeSpanMs = ({ genesis }: Verifier, pageLength: number) => (pageLength - pageLength / 100) * genesis.periodMs;
 
+/** Yields the results of `window` up to the newest round, from pages of at most `pageLength` rounds. */
+function iterateResults(
+  reader: Reader,
+  window: PairWindow,
+  signal: Signal,
+  readPage: typeof fetchSeriesPage,
+  pageLength: number,
+) {
+  const { verifier } = reader;
+  const readFromEndpoints: PageReader<Result> = (rest, pageSignal) =>
+    reader.runRead("range", pageSignal, (source) => readPage(verifier, source, rest));
+  return iterateRange(reader, window, signal, (newest) => {
+    const toMs = Math.min(window.toMs, newest.timestamp_ms + 1);
+    return iteratePages(reader, { ...window, toMs }, signal, readFromEndpoints, computeSpanMs(verifier, pageLength));
+  });
+}
+
 export const iterateSeries = (reader: Reader, window: PairWindow, signal: Signal) =>
-  iteratePages(
-    reader,
-    window,
-    signal,
-    (source, rest) => fetchSeriesPage(reader.verifier, source, rest),
-    computeSpanMs(reader.verifier, MAX_PAGE_LENGTH),
-  );
+  iterateResults(reader, window, signal, fetchSeriesPage, MAX_PAGE_LENGTH);
 
 /** It requires a round with a timestamp of `toMs - 1` or more. */
 async function readHistoryPage(verifier: Verifier, source: Source, { pair, fromMs, toMs }: PairWindow): Promise<Page<Result>> {
@@ -184,13 +314,5 @@ async function readHistoryPage(verifier: Verifier, source: Source, { pair, fromM
 }
 
 /** Yields the verified result of each certified round of `window` that lists its pair, up to the latest round. */
-export async function* iterateHistory(reader: Reader, window: PairWindow, signal: Signal): AsyncGenerator<Result, void> {
-  const { verifier } = reader;
-  if (window.toMs > verifier.trust.newestHeader.timestamp_ms)
-    await reader.getRound("latest", { pairs: verifier.probePairs }, signal).catch((error: unknown) => {
-      if (!(error instanceof StaleError)) throw error;
-    });
-  const toMs = Math.min(window.toMs, verifier.trust.newestHeader.timestamp_ms + 1);
-  const readPage: PageReader<Result> = (source, rest) => readHistoryPage(verifier, source, rest);
-  yield* iteratePages(reader, { ...window, toMs }, signal, readPage, computeSpanMs(verifier, MAX_RANGE_ROUNDS));
-}
+export const iterateHistory = (reader: Reader, window: PairWindow, signal: Signal) =>
+  iterateResults(reader, window, signal, readHistoryPage, MAX_RANGE_ROUNDS);

@@ -11,6 +11,7 @@ import { readLatestRound } from "./reads.js";
 import { MAX_RANGE_ROUNDS, type Pairs, type Round, type TrustedHeader } from "../chain/schema.js";
 import type { Snapshot } from "../trust/snapshot.js";
 import { WrongNetworkError } from "./certificates.js";
+import { NoFormat1ProofError } from "./verifier.js";
 
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2000;
@@ -208,12 +209,16 @@ export class Subscription {
         // A connection for the latest round can begin with the one that was yielded last.
         if (isUncertified(round) || (!isOrdered && round.hash === this.#lastHeader?.hash)) continue;
         // The deadline also covers the handovers and committees that the round needs. Those that arrive in time stay verified.
-        const snapshot = await this.#verifyEvent(
-          round,
-          followsBase,
-          { endpoint: source.endpoint, signal: scope.signal },
-          minRound,
-        );
+        const verifyEvent = () => this.#verifyEvent(round, followsBase, { ...source, signal: scope.signal }, minRound);
+        const snapshot = await verifyEvent().catch(async (error: unknown) => {
+          if (!(error instanceof NoFormat1ProofError && isOrdered)) throw error;
+          // Each page of these headers has its own timeout.
+          clearInterval(interval);
+          scope.stopTimeout();
+          await this.reader.verifier.linkFormat1Headers(round, source);
+          scope.startTimeout(source.endpoint.requestTimeoutMs);
+          return verifyEvent();
+        });
         return { snapshot, isFlaggedStale: round.stale === true, waitMs };
       }
     } finally {

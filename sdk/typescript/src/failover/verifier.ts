@@ -1,11 +1,19 @@
 import { ZERO_HASH } from "../chain/encoding.js";
 import type { Genesis } from "../chain/genesis.js";
-import { checkHash, findContradiction, isHandover, isUncertified, provesRetirement } from "../chain/header.js";
+import {
+  checkExtends,
+  checkHash,
+  findContradiction,
+  hashHeader,
+  isHandover,
+  isUncertified,
+  provesRetirement,
+} from "../chain/header.js";
 import { getLeafIndex, type HistoryLeaf, matchLeaf } from "../chain/history.js";
 import { verifyPackedResults } from "../chain/packed-results.js";
 import { verifyResults, verifyResultsWithoutCommittee } from "../chain/results.js";
 import type { CertifiedHeader, Pairs, RangeAnswer, Round, TrustedHeader } from "../chain/schema.js";
-import { extractHeader, MAX_WINDOW_LEAF_COUNT } from "../chain/schema.js";
+import { extractHeader, MAX_RANGE_ROUNDS, MAX_WINDOW_LEAF_COUNT } from "../chain/schema.js";
 import { type Endpoint, ignoreEndpointError, type Query, type Source } from "../transport/endpoint.js";
 import * as routes from "../transport/routes.js";
 import { Anchor } from "../trust/anchor.js";
@@ -13,7 +21,7 @@ import { Snapshot } from "../trust/snapshot.js";
 import type { TrustState } from "../trust/state.js";
 import { BackgroundTasks } from "../util/background-tasks.js";
 import { runWithTimeout } from "../util/cancellation.js";
-import { TruncatedError, UnavailableError, UnverifiableError } from "../util/errors.js";
+import { NotPublishedError, TruncatedError, UnavailableError, UnverifiableError } from "../util/errors.js";
 import { CertificateVerifier } from "./certificates.js";
 import { type EndpointSet, requestFromAny } from "./hedging.js";
 import { RetirementCheck } from "./retirement.js";
@@ -34,12 +42,19 @@ export const selectResult = (pair: string): RoundSelection => ({ pairs: [pair], 
 const createTermError = ({ round, committee_hash }: CertifiedHeader) =>
   new UnverifiableError(`round ${round} is outside the term of committee ${committee_hash}`);
 
+/** The endpoint's latest round is older than one that the client has verified. */
+export class BehindError extends UnavailableError {}
+
+/** Refuses a round of a retired committee while the network publishes format 1. `linkFormat1Headers` can prove it. */
+export class NoFormat1ProofError extends UnavailableError {}
+
 /** Proves that headers are in the chain of the checkpoint, and fetches what those proofs need. */
 export class Verifier {
   readonly genesis: Genesis;
   readonly certificates: CertificateVerifier;
   readonly retirement: RetirementCheck;
   readonly #forkReportChecks: BackgroundTasks<Endpoint, void>;
+  readonly #linkedHashes = new Set<string>();
 
   constructor(
     readonly trust: TrustState,
@@ -88,7 +103,7 @@ export class Verifier {
     const { round } = answer;
     // An older round of another branch is a fork, and not an endpoint that lags, so the proof comes first.
     await this.verifyHeader(round, source);
-    if (round.round < minRound) throw new UnavailableError(`latest round ${round.round} is behind verified round ${minRound}`);
+    if (round.round < minRound) throw new BehindError(`latest round ${round.round} is behind verified round ${minRound}`);
     const snapshot = await this.verifyResults(answer, source);
     snapshot.checkAge();
     return snapshot;
@@ -130,6 +145,26 @@ export class Verifier {
     if (!anchor.hasHistoryRoot || index >= end || anchor.findLeaf(index) !== undefined) return;
     if (end < anchor.treeSize) anchor.addProof(end, await routes.fetchHistoryProof(source, anchor.treeSize, end));
     anchor.addWindow(await routes.fetchHistoryWindow(source, end, end - index), end);
+  }
+
+  /** Proves `first` and its successors by their hash links to a round of the current committee. It keeps one hash for each round. */
+  async linkFormat1Headers(first: CertifiedHeader, source: Source): Promise<void> {
+    const { round: newestRound, next_committee_hash: committeeHash } = this.trust.newestHeader;
+    const hashes = [first.hash];
+    let last = first;
+    // An endpoint could otherwise spend a timeout on each round.
+    for (let isFull = true; last.committee_hash !== committeeHash && last.round < newestRound;) {
+      if (!isFull) throw new NotPublishedError(`round ${last.round + 1} is not published`);
+      const page = await routes.fetchPage(source, { from: last.round + 1, pairs: this.probePairs }, MAX_RANGE_ROUNDS);
+      isFull = page.isFull;
+      for (const child of page.rounds) {
+        checkHash(child);
+        checkExtends(child, last);
+        hashes.push((last = child).hash);
+      }
+    }
+    await this.verifyHeader(last, source);
+    for (const hash of hashes) this.#linkedHashes.add(hash);
   }
 
   /** Checks an endpoint's report of a fork in the background. Throws ForkError if it is proven promptly. */
@@ -209,6 +244,7 @@ export class Verifier {
   /** While the network publishes format 1, a past header rests on its certificate, so its committee must still be in office. */
   async #verifyWithoutHistoryRoot(header: CertifiedHeader, source: Source): Promise<void> {
     const { trust, genesis } = this;
+    if (this.#linkedHashes.has(header.hash)) return;
     if (trust.isStale)
       await this.retirement.checkCandidate({ header: trust.newestHeader, terms: trust.terms }, source, this.probePairs);
     const termIndex = trust.findTermIndex(header.round);
@@ -216,7 +252,7 @@ export class Verifier {
     if (termIndex < 0 || term?.committee_hash !== header.committee_hash) throw createTermError(header);
     const retirementAgeMs = trust.options.now() - genesis.getSampleTimeMs(nextTerm?.first_round ?? Infinity);
     if (retirementAgeMs > genesis.maxAgeMs && !trust.options.trustExpiredCheckpoint)
-      throw new UnavailableError(`round ${header.round} of a past term has no proof until the network publishes format 2`);
+      throw new NoFormat1ProofError(`round ${header.round} of a past term has no proof until the network publishes format 2`);
     await this.certificates.verifyFinal(header, source);
   }
 
@@ -229,6 +265,11 @@ export class Verifier {
     const [first = header] = handovers;
     if (provesRetirement(trusted, first) && first.height > trusted.height) throw createTermError(first);
     await this.certificates.verifyFinal(header, source);
+    if (first.round <= trusted.round) {
+      // No restart may drop a handover, so this is a fork even if the checkpoint follows one.
+      await this.#checkStoredCertificate(trusted, source);
+      trust.raiseFork(trusted, first, "it hands over too early");
+    }
     const next = new Anchor(header);
     if (answer.history !== undefined && next.hasHistoryRoot) next.addWindow(answer.history);
     if (trusted !== trust.newestHeader) return;
@@ -269,7 +310,8 @@ export class Verifier {
       if (page.length === 0)
         throw new UnverifiableError(`no handover leads to committee ${header.committee_hash} of round ${header.round}`);
       for (const handover of page) {
-        if (handover.round <= last.round) return this.#rejectConflict(trusted, handover, "it hands over too early", source);
+        if (last !== trusted && handover.round <= last.round)
+          throw new UnverifiableError(`the handover of round ${handover.round} does not follow that of round ${last.round}`);
         await this.certificates.verifyLink(handover, source);
         handovers.push(handover);
         last = handover;
@@ -309,15 +351,26 @@ export class Verifier {
       const successor = await this.#readFirstHeader(trusted.round, next, source);
       // Another committee shows that the restart has dropped a handover, and that is a fork.
       if (successor.committee_hash !== trusted.next_committee_hash) return this.trust.raiseFork(trusted, next.header, reason);
-      if (successor.incarnation > trusted.round)
-        return new TruncatedError(successor.previous_round, successor.incarnation, trusted.round);
+      if (successor.incarnation > trusted.round) return this.#createTruncation(trusted, successor, successor.incarnation, source);
       // The kind of a rival's certificate decides between a truncation and a fork.
       const { certificate } = successor;
       if (certificate !== undefined) await this.certificates.verifyLink({ ...successor, certificate }, source);
       if (certificate?.incarnation && !isHandover(successor))
-        return new TruncatedError(successor.previous_round, certificate.incarnation, trusted.round);
+        return this.#createTruncation(trusted, successor, certificate.incarnation, source);
     }
     return this.trust.raiseFork(trusted, next.header, reason);
+  }
+
+  /** A base without its own certificate may be a rival of the client's round with that number, so it counts as dropped too. */
+  async #createTruncation(lost: TrustedHeader, first: TrustedHeader, restart: number, source: Source): Promise<TruncatedError> {
+    const { previous_round: from, previous_hash: hash } = first;
+    const base =
+      from > 0 && hash !== lost.previous_hash
+        ? await routes.fetchFirstHeader(source, { from, pairs: this.probePairs, proof: "true" }).catch(ignoreEndpointError)
+        : undefined;
+    source.signal?.throwIfAborted();
+    const isDropped = base !== undefined && hashHeader(base) === hash && isUncertified(base);
+    return new TruncatedError(isDropped ? base.previous_round : from, restart, lost.round);
   }
 
   /** Returns the first header from round `from` on in the chain of `anchor`, verified. */
@@ -343,7 +396,9 @@ export class Verifier {
   /** Throws ForkError if the unverified `header`, which contradicts `trusted`, proves a fork, and otherwise UnverifiableError. */
   async #rejectConflict(trusted: TrustedHeader, header: CertifiedHeader, reason: string, source: Source): Promise<never> {
     // Otherwise anybody with the leaked keys of a retired committee, or with a round that a restart has dropped, could stop the client.
-    const isInOffice = trusted.round > 0 && [trusted.committee_hash, trusted.next_committee_hash].includes(header.committee_hash);
+    // A checkpoint that is a handover still rests on the certificate of the committee that it retires.
+    const isRival = header.committee_hash === trusted.committee_hash && header.height === trusted.height;
+    const isInOffice = trusted.round > 0 && (isRival || header.committee_hash === trusted.next_committee_hash);
     if (!isInOffice || header.round < trusted.incarnation)
       throw new UnverifiableError(`round ${header.round} contradicts verified round ${trusted.round}: ${reason}`);
     await this.certificates.verifyFinal(header, source);

@@ -14,15 +14,14 @@ const LARGE_RESPONSE_SLOT_COUNT = 2;
 const MAX_RETRY_DELAY_MS = 60_000;
 
 /** Each class has its own slots and retry time, so that no limit on history or streams delays the latest value or its proofs. */
-const REQUEST_CLASSES = ["history", "stream", "latest"] as const;
+const REQUEST_CLASSES = ["history", "stream", "certificate", "latest"] as const;
 type RequestClass = (typeof REQUEST_CLASSES)[number];
 
-const classifyRequest = ({ path, query = {} }: ApiRequest): RequestClass =>
-  /^(rounds(\/\d+)?|history\/leaves|(candles|series)\/.*)$/.test(path) || "round" in query
-    ? "history"
-    : path === "stream"
-      ? "stream"
-      : "latest";
+function classifyRequest({ path, query = {} }: ApiRequest): RequestClass {
+  if (/^(rounds(\/\d+)?|history\/leaves|(candles|series)\/.*)$/.test(path) || "round" in query) return "history";
+  if (path.endsWith("/certificate")) return "certificate";
+  return path === "stream" ? "stream" : "latest";
+}
 
 /** All clients of a process share the slots of an endpoint, because they share its memory. */
 const slotsByKey = new Map<string, LimitFunction>();
@@ -121,7 +120,7 @@ export class Endpoint {
   readonly #baseUrl: URL;
   readonly #priority: RequestPriority;
   /** On the monotonic clock. */
-  readonly #retryTimesMs: Record<RequestClass, number> = { history: 0, stream: 0, latest: 0 };
+  readonly #retryTimesMs: Record<RequestClass, number> = { history: 0, stream: 0, certificate: 0, latest: 0 };
 
   constructor(
     url: string,

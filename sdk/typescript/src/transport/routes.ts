@@ -3,7 +3,9 @@ import { checkFirstFrom, checkHandoverSequence } from "../chain/header.js";
 import { computeMaxLength, MAX_JSON_LENGTH, ResponseTooLargeError } from "../chain/json.js";
 import * as schema from "../chain/schema.js";
 import { NotPublishedError, PrunedError, UnverifiableError } from "../util/errors.js";
-import { hasApiCode, type Query, type Source } from "./endpoint.js";
+import { hasApiCode, ignoreEndpointError, type Query, type Source } from "./endpoint.js";
+
+const MAX_HEADER_LIST_LENGTH = computeMaxLength(schema.MAX_HANDOVER_PAGE_LENGTH, []);
 
 /** Without `round`, it selects the latest one. */
 type RoundQuery = Query & { round?: number };
@@ -57,7 +59,17 @@ export async function fetchPage(source: Source, query: Query & { pairs: schema.P
 
 /** Returns the endpoint's first header from round `query.from` on. */
 export async function fetchFirstHeader(source: Source, query: Query & { from: number; pairs: string[] }) {
-  const [round] = (await fetchPage(source, query, 1)).rounds;
+  const [round] = await fetchPage(source, query, 1).then(
+    ({ rounds }): schema.CertifiedHeader[] => rounds,
+    async (error: unknown) => {
+      if (!(error instanceof PrunedError || hasApiCode(error, "syncing"))) throw error;
+      // A node keeps the first header of each restart, also if it lacks that round.
+      const request = { path: "restarts", query: { after: query.from }, maxLength: MAX_HEADER_LIST_LENGTH };
+      const list = await source.endpoint.getJson(schema.restartsSchema, request, source.signal).catch(ignoreEndpointError);
+      if ((list?.restarts[0]?.previous_round ?? Infinity) >= query.from) throw error;
+      return list?.restarts ?? [];
+    },
+  );
   if (round === undefined) throw new NotPublishedError(`round ${query.from} is not published`);
   checkFirstFrom(round, query.from);
   return schema.extractHeader(round);
@@ -65,8 +77,7 @@ export async function fetchFirstHeader(source: Source, query: Query & { from: nu
 
 /** Returns consecutive handovers, from the one that committee `hash` signed. */
 export async function fetchHandovers({ endpoint, signal }: Source, hash: string): Promise<schema.CertifiedHeader[]> {
-  const maxLength = computeMaxLength(schema.MAX_HANDOVER_PAGE_LENGTH, []);
-  const request = { path: "handovers", query: { committee: hash }, maxLength };
+  const request = { path: "handovers", query: { committee: hash }, maxLength: MAX_HEADER_LIST_LENGTH };
   const { handovers } = await endpoint.getJson(schema.handoversSchema, request, signal);
   checkHandoverSequence(handovers, hash);
   return handovers;

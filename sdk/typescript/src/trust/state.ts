@@ -114,12 +114,15 @@ export class TrustState {
     const { genesis, options, newestHeader } = this;
     const truncation = this.unacknowledgedTruncation;
     const mayLookFresh = this.#earlyRound && options.now() - genesis.getSampleTimeMs(this.#earlyRound.round) <= genesis.maxAgeMs;
+    const earlyRound = mayLookFresh ? this.#earlyRound : undefined;
+    // Release 0.2.2 can read a network of format 1, and refuses later keys. The total weights only save requests.
+    const hasFormat1 = !this.anchor.hasHistoryRoot;
     return {
       format_version: 2,
       header: v.parse(headerSchema, newestHeader),
       certificate: newestHeader.certificate,
-      terms: [...this.terms],
-      early_round: mayLookFresh ? this.#earlyRound : undefined,
+      terms: this.terms.map((term) => (hasFormat1 ? { ...term, total_weight: undefined } : term)),
+      ...(hasFormat1 ? { pending: earlyRound && { early_round: earlyRound } } : { early_round: earlyRound }),
       truncation: truncation && {
         base_round: truncation.baseRound,
         restart: truncation.restart,
@@ -205,8 +208,12 @@ export class TrustState {
     this.#minClockOffsetMs = Math.max(this.#minClockOffsetMs, this.genesis.getSampleTimeMs(round) - performance.now());
     if (truncation === undefined) return;
 
-    const baseRound = Math.min(truncation.baseRound, this.unacknowledgedTruncation?.baseRound ?? Infinity);
-    this.lastTruncation = this.unacknowledgedTruncation = new TruncatedError(baseRound, truncation.restart, truncation.lostRound);
+    const earlier = this.unacknowledgedTruncation ?? truncation;
+    this.lastTruncation = this.unacknowledgedTruncation = new TruncatedError(
+      Math.min(truncation.baseRound, earlier.baseRound),
+      Math.max(truncation.restart, earlier.restart),
+      Math.max(truncation.lostRound, earlier.lostRound),
+    );
     this.options.onTruncation?.(this.lastTruncation);
   }
 

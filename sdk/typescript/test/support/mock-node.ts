@@ -9,6 +9,8 @@ import { getHistoryWindow, listLeaves, proveLeaf, proveResult } from "./trees.js
 
 export async function startServer(context: TestContext, listener: RequestListener): Promise<string> {
   const server = createServer(listener).listen(0, "127.0.0.1");
+  // Pairings block the event loop that this server shares with the client, so its timer could close a connection that is in use.
+  server.keepAliveTimeout = 0;
   await once(server, "listening");
   context.after(() => {
     server.close().closeAllConnections();

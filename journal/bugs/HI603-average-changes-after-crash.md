@@ -1,0 +1,10 @@
+# HI603: an average and a complete candle changed when a base's certificate arrived
+
+- **State:** fixed
+- **Found by:** an independent tester (a model), on the released programs
+- **Test:** `TestRoundsThatARestartMayHaveDroppedAreUnknown` (`internal/api`)
+
+**Cause.** Both answers named the gap as `unknown`, but were documented as final.
+
+**Fix.** Such a candle is not `complete`, so the SDKs also ask the other endpoints for it, and such an average has `provisional`. The SDKs' averages already failed with their gap.
+A JSON stream still omits the base, which the next round's `previous_round` shows. **Cost:** a candle whose base never gets a certificate stays incomplete.
