@@ -46,6 +46,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO280](bugs/SO280-fewer-firm-reports.md) | Fewer reports are firm than under the vote | open. One validator has 83% firm reports instead of 87% with three healthy vendors, and 96.7% instead of 97.9% with five. | `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`) |
 | [SO283](bugs/SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`) |
 | [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`) |
+| [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. If that base is certified, the SDKs report a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`) |
 
 ## Assumptions
 
@@ -604,3 +605,15 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SO706](bugs/SO706-empty-book-keeps-exclusions.md) | A vendor with an empty book kept the exclusions of a crash | fixed | `TestSourceThatTookNoSideKeepsNoExclusion` (`internal/feed`) |
 | [CL700](bugs/CL700-rewards-depend-on-a-successor.md) | The same range gave different rewards on two honest gateways | fixed | `TestRewardsRefuseIncompleteData` (`internal/cli`) |
 | [OP707](bugs/OP707-revoked-approval-returns.md) | After the loss of a signer's data, a revoked approval returned at a later failover | fixed | `TestFirstSessionOfAnEmptySignerDecidesTheApprovals` (`internal/node`) |
+| [CL612](bugs/CL612-subscription-omits-rounds-between-truncations.md) | A Go subscription omitted certified rounds after two truncations | fixed | `TestSubscriptionDeliversTheRoundsBetweenTwoTruncations` (`client`) |
+| [CL611, KN14](bugs/CL611-crash-hides-truncation.md) | A crash of a Go client hid a truncation | fixed | `TestRandomCrashesAndTruncationsHideNoDroppedRound` (`client`) |
+| [CL608, CL603](bugs/CL608-shared-file-loses-dropped-rounds.md) | A shared checkpoint file shrank a truncation, or reverted its acknowledgement | fixed | `TestRandomCrashesAndTruncationsHideNoDroppedRound`, `TestAcknowledgementOfAnotherProcessResumesARunningClient` (`client`) |
+| [CL600, CL606, PU10, US608, US609](bugs/CL600-range-ends-silently.md) | A range ended early without an error | fixed | `client/range_end_test.go`, `sdk/typescript/test/series.test.ts` |
+| [HI603](bugs/HI603-average-changes-after-crash.md) | An average and a complete candle changed when a base's certificate arrived | fixed | `TestRoundsThatARestartMayHaveDroppedAreUnknown` (`internal/api`) |
+| [CL604, CL607](bugs/CL604-audit-accepts-dropped-round.md) | An audit accepted a dropped round, and refused an orphan after a handover | fixed | `TestAuditRefusesADroppedRoundAndAcceptsAnOrphanAfterAHandover` (`client`) |
+| [CL605, HI602b, CL609, US603, CL610, CL614, CL615, CL616, HI608](bugs/CL605-interfaces-disagree-around-a-restart.md) | The interfaces disagreed, or failed without need | fixed | `TestSDKsAgreeWithTheAPIOnRandomQuestions` (`client`), and those in its file |
+| [US602, US601](bugs/US602-upgrade-breaks-consumers.md) | The upgrade from 0.2.2 blocked a resumed subscription, and broke the old program's checkpoint | fixed | `client/format1_test.go`, `sdk/typescript/test/upgrade.test.ts` |
+| [CL613](bugs/CL613-sdks-judge-forks-differently.md) | The two SDKs judged forks by separate code | fixed | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`) |
+| [KN9](bugs/KN9-unproven-checkpoint-is-discarded.md) | A write discarded another process's checkpoint of the other branch | fixed | `TestSaveKeepsTheUnprovenCheckpointOfAnotherProcess` (`client`) |
+| [CL701](bugs/CL701-certificate-refusal-blocks-latest-price.md) | A refused request for late votes blocked TypeScript's latest price | fixed. No release had it | `sdk/typescript/test/transport.test.ts` |
+| [RV10, RV11](bugs/RV10-intermittent-typescript-tests.md) | Three TypeScript tests failed on a loaded machine | fixed | `client.test.ts`, `isolation.test.ts` (`sdk/typescript/test`) |
