@@ -148,21 +148,22 @@ func (s *segmentSet) decodeArchivedRound(file archiveFile, block *archive.Block,
 	return round, nil
 }
 
-// visitArchivedRecords visits the intact records of run in the archive of span. It fails at an I/O error.
-func (s *segmentSet) visitArchivedRecords(span, run indexRange, visit func(*record) error) error {
-	return visitIntactRecords(span.intersect(run), visit, func(index uint64) (*record, error) {
+// visitArchivedRecords is visitReadableRecords for the records of run in the archive of span.
+func (s *segmentSet) visitArchivedRecords(span, run indexRange, visit func(*record) error) (unreadableErr, _ error) {
+	return visitReadableRecords(span.intersect(run), visit, func(index uint64) (*record, error) {
 		return s.readArchivedRecord(span, index, wholeRecord)
 	})
 }
 
 // extractArchivePrefix copies the rounds up to lastIndex out of an archive that continues beyond it, so that truncate can remove that.
-func (s *segmentSet) extractArchivePrefix(lastIndex uint64) error {
+// unreadableErr is that of visitReadableRecords.
+func (s *segmentSet) extractArchivePrefix(lastIndex uint64) (unreadableErr, _ error) {
 	span, isFound := s.findArchive(lastIndex + 1)
 	if !isFound {
-		return nil
+		return nil, nil
 	}
 	var batch []*record
-	err := s.visitArchivedRecords(span, indexRange{1, lastIndex}, func(archived *record) error {
+	unreadableErr, err := s.visitArchivedRecords(span, indexRange{1, lastIndex}, func(archived *record) error {
 		if _, err := s.readPlainRecord(archived.index()); err == nil {
 			return nil
 		}
@@ -176,7 +177,7 @@ func (s *segmentSet) extractArchivePrefix(lastIndex uint64) error {
 		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return s.writeRecords(batch)
+	return unreadableErr, s.writeRecords(batch)
 }

@@ -29,7 +29,8 @@ func (c *committeeCache) get(hash chain.Hash) *chain.Committee {
 	return c.byHash[hash]
 }
 
-func (c *committeeCache) add(committee *chain.Committee) {
+// add evicts no committee of keptHashes.
+func (c *committeeCache) add(committee *chain.Committee, keptHashes []chain.Hash) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.byHash == nil {
@@ -39,9 +40,20 @@ func (c *committeeCache) add(committee *chain.Committee) {
 		if len(c.byHash) < maxCachedCommittees {
 			break
 		}
-		delete(c.byHash, hash)
+		if !slices.Contains(keptHashes, hash) {
+			delete(c.byHash, hash)
+		}
 	}
 	c.byHash[committee.Hash()] = committee
+}
+
+// cacheCommittee keeps the committees that the next Append can need, so that the loss of their files fails none.
+func (s *Store) cacheCommittee(committee *chain.Committee) {
+	var keptHashes []chain.Hash
+	if current := s.tip.Load(); current != nil {
+		keptHashes = []chain.Hash{current.header.NextCommitteeHash, current.header.PendingCommitteeHash}
+	}
+	s.committees.add(committee, keptHashes)
 }
 
 // Committee returns the genesis committee or a stored one, or ErrNotFound or ErrDamaged.
@@ -112,7 +124,7 @@ func (s *Store) PutCommittee(committee *chain.Committee) error {
 			return err
 		}
 	}
-	s.committees.add(committee)
+	s.cacheCommittee(committee)
 	return nil
 }
 
@@ -176,7 +188,7 @@ func (s *Store) loadCommittee(hash chain.Hash) (*chain.Committee, error) {
 		err := s.writeCommitteeCopy(committee, copyIndex)
 		s.options.Logger.Warn("rewriting a damaged copy of a committee", "hash", hash, "copy", copyIndex, "error", err)
 	}
-	s.committees.add(committee)
+	s.cacheCommittee(committee)
 	return committee, nil
 }
 

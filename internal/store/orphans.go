@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,8 +9,6 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 )
-
-const transcriptSuffix = ".transcript"
 
 // orphanID identifies a certified round outside the chain.
 type orphanID struct {
@@ -46,14 +43,10 @@ func (s *Store) saveOrphan(round *chain.Round) error {
 	if !round.IsCertified() {
 		return nil
 	}
-	transcript, err := s.readStoredTranscript(round.Header.Round)
-	if err != nil && !isIrrecoverable(err) {
-		return err
+	if err := s.linkTranscript(orphanID{round.Header.Round, round.Header.Hash()}); err != nil {
+		return fmt.Errorf("keep the transcript of round %d: %w", round.Header.Round, err)
 	}
-	if err == nil && checkTranscript(transcript, &round.Header) != nil {
-		transcript = nil
-	}
-	return s.PutOrphan(round, transcript)
+	return s.PutOrphan(round, nil)
 }
 
 // GetLastOrphanRound returns the highest round number among the orphans, or 0. It does no I/O.
@@ -89,11 +82,10 @@ func (s *Store) ReadOrphan(hash chain.Hash) (*chain.Round, *chain.Transcript, er
 	if position < 0 {
 		return nil, nil, fmt.Errorf("orphan %s: %w", hash, ErrNotFound)
 	}
-	path := s.getOrphanPath(ids[position])
-	round, err := readFile(s, path, chain.DecodeRound)
-	transcript, transcriptErr := readFile(s, path+transcriptSuffix, chain.DecodeTranscript)
-	if !errors.Is(transcriptErr, ErrNotFound) {
-		err = errors.Join(err, transcriptErr)
+	var transcript *chain.Transcript
+	round, err := readFile(s, s.getOrphanPath(ids[position]), chain.DecodeRound)
+	if err == nil {
+		transcript, err = s.readOrphanTranscript(&round.Header)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("orphan %s: %w", hash, err)

@@ -60,9 +60,9 @@ func (s *Store) getPackPath(number uint64) string {
 	return s.getTranscriptPath(s.getPackStart(number)) + packSuffix
 }
 
-// usePackEntry calls use with the position of a round number in its pack, or returns ErrNotFound.
-func (s *Store) usePackEntry(number uint64, use func(archiveFile, archive.TranscriptDirectory, int) error) error {
-	err := useArchiveFile(s.getPackPath(number), s.options.readAt, func(file archiveFile) error {
+// usePackEntry calls use with the position of a round number in the pack at path, or returns ErrNotFound.
+func (s *Store) usePackEntry(path string, number uint64, use func(archiveFile, archive.TranscriptDirectory, int) error) error {
+	err := useArchiveFile(path, s.options.readAt, func(file archiveFile) error {
 		directory, err := s.packs.directories.getPart(file, 0, file.ReadTranscriptDirectory)
 		if position, isFound := directory.FindRound(number); err == nil && isFound {
 			return use(file, directory, position)
@@ -76,8 +76,12 @@ func (s *Store) usePackEntry(number uint64, use func(archiveFile, archive.Transc
 }
 
 // readPackedTranscript returns ErrNotFound or ErrDamaged if the pack of number cannot supply it.
-func (s *Store) readPackedTranscript(number uint64) (transcript *chain.Transcript, _ error) {
-	err := s.usePackEntry(number, func(file archiveFile, directory archive.TranscriptDirectory, position int) (err error) {
+func (s *Store) readPackedTranscript(number uint64) (*chain.Transcript, error) {
+	return s.readTranscriptFromPack(s.getPackPath(number), number)
+}
+
+func (s *Store) readTranscriptFromPack(path string, number uint64) (transcript *chain.Transcript, _ error) {
+	err := s.usePackEntry(path, number, func(file archiveFile, directory archive.TranscriptDirectory, position int) (err error) {
 		transcript, err = s.decodePackEntry(file, directory, position)
 		return err
 	})
@@ -210,7 +214,8 @@ func (s *Store) removePackedFile(number uint64, packed fileVersion) error {
 // If that is damaged, it also returns the round numbers that depend on it.
 func (s *Store) checkPackedTranscript(number uint64) (byteCount int64, lostNumbers []uint64) {
 	lostNumbers = []uint64{number}
-	err := s.usePackEntry(number, func(file archiveFile, directory archive.TranscriptDirectory, position int) (err error) {
+	path := s.getPackPath(number)
+	err := s.usePackEntry(path, number, func(file archiveFile, directory archive.TranscriptDirectory, position int) (err error) {
 		if position == 0 && file.CheckDirectoryCopies() != nil {
 			s.packs.stale.add(s.getPackStart(number) + 1)
 			s.packs.markUnpacked(number)

@@ -140,8 +140,8 @@ func (s *Store) publishRevision(next tip) {
 
 // Truncate durably removes the rounds above height, and keeps the certified ones as orphans, with their transcripts.
 // The caller has verified the restart. height is 0 or that of a readable round. A crash leaves a prefix of the former chain
-// that reaches height, and loses no certified round. It fails without a change if an I/O error hides a round or transcript
-// above height. After a failed write, the caller must close the store.
+// that reaches height, and loses no certified round, not even one that an I/O error hides.
+// After a failed write, the caller must close the store.
 func (s *Store) Truncate(height uint64) error {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
@@ -165,10 +165,7 @@ func (s *Store) truncateChain(current *tip, baseIndex uint64) (err error) {
 		next.header = &next.record.round.Header
 	}
 	next.gaps = slices.DeleteFunc(slices.Clone(current.gaps), func(skipped gap) bool { return skipped.First > baseIndex })
-	err = s.segments.visitRecordsAfter(baseIndex, func(removed *record) error { return s.saveOrphan(s.applyCertificate(removed).round) })
-	if err == nil {
-		err = s.segments.extractArchivePrefix(baseIndex)
-	}
+	err = s.keepDroppedRounds(baseIndex)
 	if err == nil {
 		err = cmp.Or(s.removeHandoversAfter(next.header.Height), s.removeRestartsAfter(next.header.Height))
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -51,36 +50,6 @@ func TestTruncationKeepsOrphansAndNamesTheLostRoundsUnknown(t *testing.T) {
 	}
 	_, _, err = f.store.ReadOrphan(f.rounds[0].Header.Hash())
 	require.ErrorIs(t, err, ErrNotFound)
-}
-
-func TestTruncationDeletesNothingThatAReadErrorHides(t *testing.T) {
-	t.Parallel()
-	for _, hiddenDirectory := range []string{roundsDirectoryName, transcriptsDirectoryName} {
-		f, isFailing := newFixture(t), false
-		isHidden := func(path string) bool { return isFailing && strings.Contains(path, "/"+hiddenDirectory+"/") }
-		f.options.readAt = func(file *os.File, buffer []byte, offset int64) (int, error) {
-			if isHidden(file.Name()) && offset > int64(len(buffer)) {
-				return 0, syscall.EIO
-			}
-			return file.ReadAt(buffer, offset)
-		}
-		f.options.readFile = func(path string) ([]byte, error) {
-			if isHidden(path) {
-				return nil, syscall.EIO
-			}
-			return os.ReadFile(path)
-		}
-		f.appendRounds(make([]chaintest.Options, 4)...)
-		f.openWithoutScrub()
-
-		isFailing = true
-		require.ErrorIs(t, f.store.Truncate(2), syscall.EIO)
-		isFailing = false
-		f.requireAllRounds()
-		f.requireOrphans()
-		require.NoError(t, f.store.Truncate(2))
-		f.requireOrphans(f.rounds[1:]...)
-	}
 }
 
 func TestRoundsThatWereUnreadableAtTheStartBecomeOrphans(t *testing.T) {

@@ -7,6 +7,9 @@ import (
 	"math"
 	"os"
 	"slices"
+	"syscall"
+
+	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
 // This file holds the operations on all files of the rounds directory.
@@ -46,41 +49,53 @@ func (s *segmentSet) listCoveredRanges(run indexRange) (ranges []indexRange) {
 }
 
 // visitRecordsAfter visits every intact record that truncate(lastIndex) would remove, also those that another file hides.
-// It fails at an I/O error, because that record may be intact.
-func (s *segmentSet) visitRecordsAfter(lastIndex uint64, visit func(*record) error) error {
+// It continues after an I/O error, and then returns that, because the record may be intact.
+func (s *segmentSet) visitRecordsAfter(lastIndex uint64, visit func(*record) error) (firstErr error) {
 	removed := indexRange{lastIndex + 1, math.MaxUint64}
 	for _, span := range *s.archives.Load() {
-		if err := s.visitArchivedRecords(span, removed, visit); err != nil {
+		unreadableErr, err := s.visitArchivedRecords(span, removed, visit)
+		if firstErr = cmp.Or(firstErr, unreadableErr); err != nil {
 			return err
 		}
 	}
 	for _, source := range *s.sorted.Load() {
-		span, err := s.getSpan(source)
-		if err == nil {
-			err = visitIntactRecords(span.intersect(removed), visit, func(index uint64) (*record, error) {
-				return s.readSegmentRecord(source, index)
-			})
-		}
-		if err != nil {
+		span, spanErr := s.getSpan(source)
+		unreadableErr, err := visitReadableRecords(span.intersect(removed), visit, func(index uint64) (*record, error) {
+			return s.readSegmentRecord(source, index)
+		})
+		if firstErr = cmp.Or(firstErr, spanErr, unreadableErr); err != nil {
 			return err
 		}
 	}
-	return nil
+	return firstErr
 }
 
-func visitIntactRecords(run indexRange, visit func(*record) error, read func(uint64) (*record, error)) error {
+// visitReadableRecords visits the intact records of run, until visit fails. unreadableErr is the first error of read
+// after which the record may be readable again.
+func visitReadableRecords(run indexRange, visit func(*record) error, read func(uint64) (*record, error)) (unreadableErr, _ error) {
 	for index := run.First; index <= run.Last; index++ {
-		stored, err := read(index)
-		if err == nil {
-			err = visit(stored)
-		} else if isIrrecoverable(err) {
-			continue
-		}
-		if err != nil {
-			return err
+		if stored, err := read(index); err != nil {
+			unreadableErr = cmp.Or(unreadableErr, ignoreIrrecoverable(err))
+		} else if err := visit(stored); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return unreadableErr, nil
+}
+
+// listPathsAfter returns the files that may hold a record after lastIndex.
+func (s *segmentSet) listPathsAfter(lastIndex uint64) (paths []string) {
+	for _, span := range *s.archives.Load() {
+		if span.Last > lastIndex {
+			paths = append(paths, s.getArchivePath(span))
+		}
+	}
+	for _, source := range *s.sorted.Load() {
+		if span, err := s.getSpan(source); err != nil || span.Last > lastIndex {
+			paths = append(paths, s.getPath(source))
+		}
+	}
+	return paths
 }
 
 // truncate durably removes the records after lastIndex, after extractArchivePrefix. It starts with the newest file,
@@ -107,7 +122,7 @@ func (s *segmentSet) truncateSegments(lastIndex uint64) error {
 		if target.firstIndex > lastIndex {
 			err = s.removeSegment(target)
 		} else if size := target.getOffset(lastIndex + 1); err == nil && info.Size() > size {
-			err = cmp.Or(os.Truncate(path, size), s.syncPath(path))
+			err = s.shortenSegment(target, info, size)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -141,4 +156,28 @@ func (s *segmentSet) removeFilesUpTo(lastIndex uint64) error {
 		}
 	}
 	return nil
+}
+
+// shortenSegment durably cuts the file of target to size. Its other hard links keep their content.
+func (s *segmentSet) shortenSegment(target segment, info fs.FileInfo, size int64) error {
+	path := s.getPath(target)
+	if info.Sys().(*syscall.Stat_t).Nlink == 1 {
+		return cmp.Or(os.Truncate(path, size), s.syncPath(path))
+	}
+
+	shortened, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, disk.FileMode)
+	if err != nil {
+		return err
+	}
+	var frame []byte
+	for index := target.firstIndex; err == nil && target.getOffset(index) < size; index++ {
+		// An unreadable record leaves a hole, which the backfill repairs like any damage.
+		if s.readSegmentFrame(target, index, &frame) == nil {
+			_, err = shortened.WriteAt(frame, target.getOffset(index))
+		}
+	}
+	if err = errors.Join(err, shortened.Truncate(size), shortened.Close(), s.syncPath(shortened.Name())); err != nil {
+		return errors.Join(err, os.Remove(shortened.Name()))
+	}
+	return cmp.Or(os.Rename(shortened.Name(), path), s.syncPath(s.directory))
 }

@@ -24,6 +24,7 @@ func (s *Store) listPeriodicTasks() []periodicTask {
 	return []periodicTask{
 		{"reload unreadable files", reloadInterval, s.reloadUnreadableFiles},
 		{"write unsaved forks", reloadInterval, s.writeUnsavedForks},
+		{"save dropped rounds", droppedRetryInterval, s.saveDroppedRounds},
 		{"compact history", compactionInterval, s.Compact},
 		{"scrub history", scrubInterval, s.scrubHistory},
 		{"index proofs", proofIndexInterval, s.IndexProofs},

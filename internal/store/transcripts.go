@@ -80,7 +80,7 @@ func (s *Store) Transcript(number uint64) (*chain.Transcript, error) {
 func (s *Store) HasTranscript(number uint64) bool {
 	_, err := os.Stat(s.getTranscriptPath(number))
 	if err != nil {
-		err = s.usePackEntry(number, func(archiveFile, archive.TranscriptDirectory, int) error { return nil })
+		err = s.usePackEntry(s.getPackPath(number), number, func(archiveFile, archive.TranscriptDirectory, int) error { return nil })
 	}
 	return err == nil && !s.unreadableTranscripts.contains(number)
 }
