@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
@@ -17,6 +18,10 @@ func (s *Server) serveCalldata(w http.ResponseWriter, r *request) error {
 		r.recordError("pairs is missing, expected one or more pairs such as BTC-USD,ETH-USD")
 	}
 	pairs, options := r.parsePairList(r.query.Get("pairs")), evm.Options{IncludeKeys: r.getSwitch("include_keys", "false", "true")}
+	if r.err == nil {
+		// A caller indexes pair_ids by its request, so repeated pairs stay.
+		pairs = strings.Split(r.query.Get("pairs"), ",")
+	}
 	round, err := s.selectCalldataRound(r)
 	if err != nil {
 		return err

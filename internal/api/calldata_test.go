@@ -26,7 +26,7 @@ func TestCalldataProvesTheSelectedRound(t *testing.T) {
 	network.AddRound(chaintest.Options{Round: 5})
 	network.HandOver(10, []string{"NEW-USD", "BTC-USD"})
 	latest := network.AddRound(chaintest.Options{})
-	node, pairs := network.StartNode(t, apitest.NodeOptions{}), []string{"T1-USD", "BTC-USD"}
+	node, pairs := network.StartNode(t, apitest.NodeOptions{}), []string{"T1-USD", "T1-USD", "BTC-USD"}
 	afterRound2 := fmt.Sprint("&after_ms=", network.Rounds[2].Header.TimestampMs+1)
 	for query, round := range map[string]*chain.Round{
 		"": latest, "&min_round=1": latest, "&round=2": network.Rounds[2], afterRound2: network.Rounds[5],
@@ -36,7 +36,7 @@ func TestCalldataProvesTheSelectedRound(t *testing.T) {
 			expected, err := evm.NewUpdate(round, network.Committees[round.Header.CommitteeHash], pairs,
 				evm.Options{IncludeKeys: includeKeys})
 			require.NoError(t, err)
-			url := fmt.Sprintf("%s/v1/calldata?pairs=t1/usd,BTC-USD&include_keys=%t%s", node.URL, includeKeys, query)
+			url := fmt.Sprintf("%s/v1/calldata?pairs=t1/usd,T1-USD,BTC-USD&include_keys=%t%s", node.URL, includeKeys, query)
 			require.Equal(t, *expected, getJSON[answer](t, url).Update, query)
 		}
 	}

@@ -55,6 +55,13 @@ func TestMistakesGetAnErrorThatNamesTheCause(t *testing.T) {
 	settings, err := node.NewReader(nil).ReadAdapterSettings(t.Context(), common.HexToAddress(adapter))
 	require.NoError(t, err)
 	require.EqualValues(t, 1000, settings.Limits.ToleranceBps, "the default must allow liquidations while spreads are wide")
+	// Nobody reads this log, which must not keep the relayer from reaching its first step.
+	logReader, logWriter := io.Pipe()
+	defer logReader.Close()
+	command := cli.NewRootCommand()
+	command.SetArgs(strings.Fields(run + " --pair BTX-USD"))
+	command.SetErr(logWriter)
+	require.ErrorContains(t, command.ExecuteContext(t.Context()), "unknown pair BTX-USD")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()

@@ -26,6 +26,8 @@ const (
 	// can have replaced, or a lagging backend omitted. Its pages shrink after an error, because providers limit the range.
 	lookbackBlocks, overlapBlocks = 1024, 8
 	minPageBlocks, maxPageBlocks  = 10, 256
+	// minScanTimeout, or a longer AuditWait, bounds the delay of a step by that search.
+	minScanTimeout = 2 * time.Second
 )
 
 // headerID identifies a header as the verifier's tip does.
@@ -130,6 +132,8 @@ func (a *auditor) scanEvents(ctx context.Context, at *block) error {
 		last := min(head, first+a.pageBlocks-1)
 		query := ethereum.FilterQuery{FromBlock: new(big.Int).SetUint64(first), ToBlock: new(big.Int).SetUint64(last),
 			Addresses: []common.Address{a.Verifier}, Topics: [][]common.Hash{{contract.HeaderAcceptedTopic}}}
+		ctx, cancel := context.WithTimeout(ctx, max(a.AuditWait, minScanTimeout))
+		defer cancel()
 		events, err := ethnode.RetryRead(ctx, func() ([]types.Log, error) { return at.node.FilterLogs(ctx, query) })
 		if err != nil {
 			a.pageBlocks = max(minPageBlocks, a.pageBlocks/2)

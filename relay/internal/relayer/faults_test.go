@@ -314,7 +314,7 @@ func TestStandbySendsNothingWhileThePrimaryFollowsAMovingMarket(t *testing.T) {
 }
 
 func TestWaitingUpdateOfAnOutdatedPriceIsReplaced(t *testing.T) {
-	for name, price := range map[string]string{"a spike has ended": "100", "the price has moved on": "50"} {
+	for name, price := range map[string]string{"a spike has ended": "100", "the price has moved on": "50", "another process": "100"} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			r := f.newRelayer()
@@ -322,8 +322,13 @@ func TestWaitingUpdateOfAnOutdatedPriceIsReplaced(t *testing.T) {
 			r.settle()
 			f.publishRound(time.Second, "70")
 			r.step()
+			if name == "another process" {
+				r = f.newRelayer()
+				r.step()
+			}
 			round := f.publishRound(replaceAfter, price)
 			r.step()
+			r.step() // A new process learns the waiting transaction's fees from a refusal.
 			f.mineBlock()
 			f.requireRelayed(round)
 		})

@@ -168,7 +168,7 @@ func (r *Relayer) relayAtHead(ctx context.Context, node *ethnode.Node, head *typ
 		return false, err
 	}
 	at := &block{node, head, reader, state, balance}
-	actions, err := r.planner.findActions(ctx, at, r.sender.waitingAction)
+	actions, err := r.planner.findActions(ctx, at, r.sender.getWaitingAction())
 	if len(actions) == 0 && err != nil {
 		return false, err
 	} else if err != nil {

@@ -25,6 +25,9 @@ const (
 // errUnaffordable means that the balance does not pay for an action, although it may pay for a smaller one.
 var errUnaffordable = errors.New("insufficient funds")
 
+// unknownAction stands for a transaction that this process has not sent, and that may store any outdated result.
+var unknownAction = new(action)
+
 // sender uses only the account's next nonce, so no transaction ever waits behind another.
 type sender struct {
 	*environment
@@ -42,6 +45,8 @@ type nonceState struct {
 	heldFees  *ethnode.Fees
 	sentAt    time.Time
 	sentBlock uint64
+	// unknownSeenAt is the time at which a node had a transaction of an earlier process or a reorganized block, or zero.
+	unknownSeenAt time.Time
 	// refusedFees are the last that each node has refused as too low. They raise the offers to that node only.
 	refusedFees map[*ethnode.Node]refusedOffer
 }
@@ -66,8 +71,23 @@ func (s *sender) updateNonce(ctx context.Context, node *ethnode.Node, head *type
 	if nonce > s.nonce && len(s.attempts) > 0 {
 		s.recordResult(ctx, node)
 	}
+	mayHaveUnknown := s.refusedFees == nil || nonce < s.nonce
 	s.nonceState = nonceState{nonce: nonce, refusedFees: map[*ethnode.Node]refusedOffer{}}
+	if mayHaveUnknown {
+		// A node without a pending state only leaves that transaction to the next one that is due.
+		if pendingNonce, err := node.PendingNonceAt(ctx, s.Account.Address); err == nil && pendingNonce > nonce {
+			s.unknownSeenAt = s.Oracle.Now()
+		}
+	}
 	return nil
+}
+
+// getWaitingAction returns the action of the transaction that waits for a block, or nil.
+func (s *sender) getWaitingAction() *action {
+	if s.waitingAction == nil && !s.unknownSeenAt.IsZero() && s.Oracle.Now().Sub(s.unknownSeenAt) >= s.ReplaceAfter {
+		return unknownAction
+	}
+	return s.waitingAction
 }
 
 // recordResult counts how the nonce was used. It counts nothing if a receipt cannot be read, which must not stop the relayer.

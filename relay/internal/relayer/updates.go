@@ -85,7 +85,9 @@ func (p *planner) listCandidates(ctx context.Context, v *view, roundTime int64) 
 		age := time.Duration(roundTime-c.storedTime) * time.Second
 		isDue, isNearlyDue := p.Policy.assess(p.Policy.convertStoredPrice(storedPrices[index]), c.quote, age)
 		isDue = isDue || c.storedTime == 0
-		if waiting := v.waiting; waiting != nil && waiting.roundTime >= c.storedTime && waiting.quotes[pair].estimate != nil {
+		if waiting := v.waiting; waiting == unknownAction {
+			c.correctsWaiting = true
+		} else if waiting != nil && waiting.roundTime >= c.storedTime && waiting.quotes[pair].estimate != nil {
 			c.correctsWaiting, _ = p.Policy.assess(waiting.quotes[pair], c.quote, 0)
 		}
 		if c.isDue = isDue || c.correctsWaiting; c.isDue || isNearlyDue {
