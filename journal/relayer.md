@@ -26,6 +26,8 @@ These alternatives were compared by argument, and only the chosen ones were buil
 
 ## Limits
 
+[Version 2](contracts-version-2.md) has since addressed these.
+
 - A quorum that forges a round, and then submits a real later one, leaves no trace in the verifier's tip. The evidence is in the forger's calldata, and `submitFork` accepts it, but the relayer does not search for it.
 - A transaction at the fee limit cannot be replaced. It waits until the base fee falls, and then may revert as too old.
 - The relayer has run only against anvil. The texts by which it recognizes an underpriced replacement are those of anvil and go-ethereum.

@@ -13,6 +13,8 @@ const (
 	minRaisePercent = 10
 	// tipRaisePercent applies after a block has passed a transaction over, or a node has refused its fees.
 	tipRaisePercent = 25
+	// lowFeeRaisePercent finds a node's minimum in a few steps, which every new nonce repeats.
+	lowFeeRaisePercent = 100
 	// maxUnprovenTipFactor bounds the suggested tip's multiple for as long as no block has shown that it is too low.
 	maxUnprovenTipFactor = 8
 )

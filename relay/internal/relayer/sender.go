@@ -52,7 +52,8 @@ type nonceState struct {
 }
 
 type refusedOffer struct {
-	fees ethnode.Fees
+	fees       ethnode.Fees
+	tipPercent int64
 	// raiseAt is the time from which the node gets a higher offer. Until then it gets the market's.
 	raiseAt time.Time
 }
@@ -191,7 +192,7 @@ func (s *sender) chooseFees(at *block, due *action, m market) ethnode.Fees {
 	refused, isRefused := s.refusedFees[at.node]
 	switch held := s.heldFees; {
 	case isRefused && !s.Oracle.Now().Before(refused.raiseAt):
-		fees, isRaised = m.raiseFees(refused.fees, tipRaisePercent)
+		fees, isRaised = m.raiseFees(refused.fees, refused.tipPercent)
 	case held == nil:
 	case at.head.Number.Uint64() != s.sentBlock:
 		fees, isRaised = m.raiseFees(*held, tipRaisePercent)
@@ -253,8 +254,10 @@ func (s *sender) recordRefusal(node *ethnode.Node, m market, fees ethnode.Fees, 
 	}
 	// An earlier process, a reorganization or a lost reply can have left a transaction with any fees. A node that merely
 	// demands far more than it suggests is probably faulty.
-	offer := refusedOffer{fees: fees}
-	if refusal == ethnode.FeeTooLow && !m.isTipModerate(fees.Tip) {
+	offer := refusedOffer{fees: fees, tipPercent: tipRaisePercent}
+	if refusal == ethnode.FeeTooLow && m.isTipModerate(fees.Tip) {
+		offer.tipPercent = lowFeeRaisePercent
+	} else if refusal == ethnode.FeeTooLow {
 		offer.raiseAt = now.Add(s.ReplaceAfter)
 	}
 	s.refusedFees[node] = offer
