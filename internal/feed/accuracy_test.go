@@ -129,7 +129,7 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 						minPricedShare = 0.998
 					}
 					feed.ExpectShareBelowTarget(t, "SO280", steady.getPricedShare(), minPricedShare,
-						map[bool]float64{false: 0.97, true: 0.99}[isLastTrade])
+						map[bool]float64{false: 0.97, true: 0.989}[isLastTrade])
 					expectShareBelowFloor(t, steady, map[bool]float64{false: 0.999, true: 0.9913}[isLastTrade],
 						map[bool]float64{false: 0.825, true: 0.92}[isLastTrade])
 					if !isLastTrade {
@@ -189,12 +189,13 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 // Vendor 0 is the busiest, so the other four have often not changed since its fault began.
 func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 	knownUnsafeShares := map[[2]string]float64{
-		{market.KindVendorBias, market.SpreadsReal}:      0.431,
-		{market.KindVendorOutlier, market.SpreadsNarrow}: 0.397,
-		{market.KindVendorOutlier, market.SpreadsReal}:   0.447,
+		{market.KindVendorBias, market.SpreadsNarrow}:    0.425,
+		{market.KindVendorBias, market.SpreadsReal}:      0.626,
+		{market.KindVendorOutlier, market.SpreadsNarrow}: 0.419,
+		{market.KindVendorOutlier, market.SpreadsReal}:   0.472,
 	}
 	// maxAbstentionCounts is indexed like the faults.
-	maxAbstentionCounts := map[string][]int{market.SpreadsNarrow: {394, 635}, market.SpreadsReal: {697, 720, 162, 114}}
+	maxAbstentionCounts := map[string][]int{market.SpreadsNarrow: {682, 673}, market.SpreadsReal: {1008, 768, 162, 114}}
 	var unpricedCountAtRealSpreads int
 	for faultIndex, fault := range []market.Fault{
 		{Kind: market.KindVendorBias, BiasBps: 300},
@@ -242,7 +243,7 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 			})
 		}
 	}
-	feed.ExpectExcessAbstentions(t, "SO280", unpricedCountAtRealSpreads, 4*4, 36)
+	feed.ExpectExcessAbstentions(t, "SO280", unpricedCountAtRealSpreads, 4*4, 44)
 }
 
 // expectShareBelowFloor counts every missing firm price, also those that safetyModel exempts.

@@ -86,13 +86,7 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 func checkAmbiguousInput(t *testing.T, bugID string, getQuote ambiguousInput) {
 	g := startGapTest(t, getQuote)
 	price := g.sampleAt(ambiguousFaultAt + gapPeriod)
-	if bugID == "KE9" {
-		requirePrice(t, 0, price)
-		knownbug.ExpectFailure(t, bugID, findPriceError(g.feed.Inspect().Pairs[0].LowerBound, 85))
-		requireBounds(t, g.feed, 100, 125)
-		return
-	}
-	if bugID == "KE8" {
+	if bugID == "KE8" || bugID == "KE9" || bugID == "SO73" {
 		requirePrice(t, 0, price)
 		requireBounds(t, g.feed, 85, 2000)
 		return

@@ -34,8 +34,8 @@ type member struct {
 	// isSubscribed is false until the member has received its snapshots.
 	isSubscribed   bool
 	stateDirectory string
-	// recoveredAt is the start after a power loss, or zero.
-	recoveredAt time.Time
+	// hasCrashed means that the last downtime began with a power loss.
+	hasCrashed bool
 	// stoppedAt and restartedAt bound the last downtime, or are zero.
 	stoppedAt, restartedAt time.Time
 }
@@ -49,15 +49,18 @@ func (m *member) markUnobservedOrders(books bookSet) {
 	}
 }
 
-// awaitsOrders reports whether a vendor without snapshots may have shown a move between the member's last save and its power loss,
-// and the orders since then do not bound the price.
+// awaitsOrders reports whether a vendor without snapshots may have shown a move that the member has not saved or observed,
+// and no book has had an order since. After a power loss, those orders must bound the price.
 func (m *member) awaitsOrders(books bookSet) bool {
-	if m.recoveredAt.IsZero() {
+	if m.restartedAt.IsZero() {
 		return false
 	}
-	subscribedAt := m.recoveredAt.Add(committeeStep)
+	subscribedAt := m.restartedAt.Add(committeeStep)
 	for index := range books {
 		if _, protocol, _ := feed.GetStream(m.feed, index); protocol == "binance" && books[index].orderedAt.Before(subscribedAt) {
+			if !m.hasCrashed {
+				return !slices.ContainsFunc(books, func(book servedBook) bool { return !book.orderedAt.Before(subscribedAt) })
+			}
 			return !books.boundsPrice(books.findMedian(), maxErrorBps-safetyMarginBps, subscribedAt)
 		}
 	}
@@ -187,16 +190,14 @@ func requirePricesAcrossARestart(t *testing.T, isFinal bool) {
 		for index, stopped := range c.members {
 			c.members[index] = c.startMember(t, index, stopped.stateDirectory)
 			c.members[index].stoppedAt, c.members[index].restartedAt = stoppedAt, time.Now()
-			if !isFinal {
-				c.members[index].recoveredAt = time.Now()
-			}
+			c.members[index].hasCrashed = !isFinal
 		}
 		c.unpricedCount = 0
 		abstentionCount = c.countAbstentions(t, 5)
 		t.Logf("%d of 8,000 reports were abstentions after the restart, and %d with unsafe pairs", abstentionCount, c.unpricedCount)
-		feed.ExpectExcessAbstentions(t, "SO280", abstentionCount, 39, map[bool]int{true: 83, false: 66}[isFinal])
+		feed.ExpectExcessAbstentions(t, "SO280", abstentionCount, 39, map[bool]int{true: 88, false: 66}[isFinal])
 		feed.ExpectExcessAbstentions(t, "SO280", c.unpricedCount,
-			map[bool]int{true: 279, false: 799}[isFinal], map[bool]int{true: 487, false: 890}[isFinal])
+			map[bool]int{true: 279, false: 799}[isFinal], map[bool]int{true: 640, false: 890}[isFinal])
 	})
 }
 

@@ -56,7 +56,7 @@ func (f *Feed) isPollUseless(polled *source, now time.Time) bool {
 	if polled.config.getCurrencyVendor() == nil {
 		return false
 	}
-	for _, planned := range polled.inputs {
+	for _, planned := range polled.table.inputs {
 		if !planned.isClosed(now) {
 			return false
 		}

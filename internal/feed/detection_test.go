@@ -63,7 +63,7 @@ func measureAbstentions(t *testing.T, period time.Duration, wrap func(http.Handl
 	vendor := wrap(serveQuotes(func() map[string]any {
 		for _, pair := range pairs {
 			tradeCount++
-			quotes[pair] = tradeCount
+			quotes[pair] = 1e6 + tradeCount
 		}
 		return quotes
 	}))

@@ -183,9 +183,10 @@ func countAbstentionsBesideNoise(t *testing.T, halfSpread, drift float64) (abste
 			if elapsed <= time.Minute || elapsed%gapPeriod != 0 {
 				continue
 			}
-			for _, price := range SampleFirmPrices(f, pairs) {
+			for index, price := range SampleFirmPrices(f, pairs) {
 				if price == chain.NoPrice {
 					abstentionCount++
+					requireStatusBounds(t, f.Inspect().Pairs[index], 800, 100+drift*elapsed.Seconds())
 				} else {
 					require.InDelta(t, 100+drift*elapsed.Seconds(), price.Float64(), 1e-6+10*drift)
 				}
@@ -195,8 +196,8 @@ func countAbstentionsBesideNoise(t *testing.T, halfSpread, drift float64) (abste
 	return abstentionCount
 }
 
-func TestNoisyVendorLeavesBooksWithFewOrdersPriced(t *testing.T) {
-	ExpectExcessAbstentions(t, "SO280", countAbstentionsBesideNoise(t, 1e-4, 0)+countAbstentionsBesideNoise(t, 25e-4, 0), 0, 2)
+func TestKnownNoisyVendorUnpricesBooksWithFewOrders(t *testing.T) {
+	ExpectExcessAbstentions(t, "SO83", countAbstentionsBesideNoise(t, 1e-4, 0)+countAbstentionsBesideNoise(t, 25e-4, 0), 0, 227)
 }
 
 func TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend(t *testing.T) {

@@ -66,8 +66,8 @@ func TestWildOutlierInOnePairUnpricesBusyBooksOnlyUntilTheirNextOrders(t *testin
 					return bookMap{"X-USD": newStreamQuote(100, elapsed)}
 				})
 				s := startScriptedTest(t, busy, busy, wild)
-				// From the third outlier on, the vendor counts as erratic.
-				for roundIndex, expected := range []float64{firstPrice, firstPrice, 100, 100, 100} {
+				// From the second outlier on, current quotes ignore them.
+				for roundIndex, expected := range []float64{firstPrice, 100, 100, 100, 100} {
 					requirePrice(t, expected, s.sampleUntil(time.Duration(roundIndex+1)*gapPeriod))
 					require.InDelta(t, 100, s.feed.Inspect().Pairs[0].Estimate.Float64(), 0.03)
 				}

@@ -49,6 +49,23 @@ func (m *marketTest) requireRound(t *testing.T, abstainedIndexes ...int) {
 	}
 }
 
+// requireRoundOrBounds is requireRound without abstentions, but a pair for which mayBeUncertain holds needs only bounds around the truth.
+func (m *marketTest) requireRoundOrBounds(t *testing.T, mayBeUncertain func(index int) bool) {
+	t.Helper()
+	feed.SampleNextRound(m.feed, m.pairs...)
+	statuses := m.feed.Inspect().Pairs
+	for index, truth := range m.market.TruePrices(time.Now()) {
+		status := statuses[index]
+		if status.Price != chain.NoPrice || !mayBeUncertain(index) {
+			require.InEpsilon(t, truth.Float64(), status.Price.Float64(), 20e-4, "%+v", status)
+			continue
+		}
+		require.NotEqual(t, chain.NoPrice, status.Estimate, "%+v", status)
+		isMissed := status.LowerBound.Float64() > truth.Float64()*1.002 || status.UpperBound.Float64() < truth.Float64()/1.002
+		require.False(t, isMissed, "expected %s, got %+v", truth, status)
+	}
+}
+
 func TestPairsFrozenAtEveryVendorAreAbstainedWithinAPeriod(t *testing.T) {
 	for validatorIndex, period := range feed.TestPeriods {
 		synctest.Test(t, func(t *testing.T) {
@@ -76,7 +93,12 @@ func TestCrashAndDepegAreReportedInTheNextRound(t *testing.T) {
 			test := startMarketTest(t, period, validatorIndex,
 				market.Fault{Kind: market.KindPriceJump, Start: start, Factor: 1e-6, PairFraction: 0.5},
 				market.Fault{Kind: market.KindPriceJump, Start: start, Factor: 0.87, PairFraction: 0.5, Pegged: true})
-			for range 5 {
+			test.requireRound(t)
+			// A jump by a factor over 3 awaits two later orders.
+			for range 3 {
+				test.requireRoundOrBounds(t, func(index int) bool { return slices.Contains(test.market.FaultPairs(0), index) })
+			}
+			for range 3 {
 				test.requireRound(t)
 			}
 		})
@@ -114,13 +136,16 @@ func TestOneFaultyVendorDoesNotMoveTheReport(t *testing.T) {
 				fault.Vendors, fault.Start = []int{vendor}, time.Now().Add(40*time.Second)
 				test := startMarketTest(t, 30*time.Second, 0, fault)
 				test.requireRound(t)
-				if fault.Kind == market.KindVendorBias {
-					test.requireRound(t, test.listPairsWithoutFinalOrders(vendor)...)
-				} else {
-					test.requireRound(t)
-				}
-				for range 8 {
-					test.requireRound(t)
+				for round := range 9 {
+					switch {
+					case fault.Kind == market.KindVendorBias && round == 0:
+						test.requireRound(t, test.listPairsWithoutFinalOrders(vendor)...)
+					case fault.Kind == market.KindVendorOutlier:
+						// Only a pegged book can lack a recent order.
+						test.requireRoundOrBounds(t, test.market.IsPegged)
+					default:
+						test.requireRound(t)
+					}
 				}
 				require.NotZero(t, test.market.FaultStatuses()[0].ResponseCount)
 			})

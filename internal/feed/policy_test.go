@@ -89,7 +89,8 @@ func TestClosedMarketHasNoPriceAndIsNoFault(t *testing.T) {
 				require.Equal(t, []float64{0, 1}, []float64{
 					testutil.ToFloat64(f.metrics.abstainedPairs), testutil.ToFloat64(f.metrics.closedPairs),
 				})
-				requireRounds(t, f, "BTC-USD", 100)
+				// The first sample is at the opening, so its quotes are from closed hours.
+				requireRounds(t, f, "BTC-USD", 0, 100)
 			})
 		})
 	}

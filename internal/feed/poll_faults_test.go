@@ -23,8 +23,11 @@ func TestDipsBetweenPollsMakeNoStreamNoisy(t *testing.T) {
 			return books.addBusyBooks("", books["X-USD"])
 		}}
 		s := startScriptedTest(t, streamed, frozen, frozen)
-		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		// The polled orders are dated before the last dip.
+		s.sampleUntil(time.Minute)
+		requireBounds(t, s.feed, 100, 325)
 		requirePrice(t, 0, s.sampleUntil(90*time.Second))
+		requireBounds(t, s.feed, 97, 325)
 	})
 }
 
@@ -190,8 +193,11 @@ func TestNoiseInOtherPairsExplainsNoUnobservedDip(t *testing.T) {
 		}}
 		busy := newDirectVendor(func(time.Duration) bookMap { return bookMap{} })
 		s := startScriptedTest(t, streamed, busy, newFrozenPolledVendor(), newFrozenPolledVendor())
-		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		// The polled orders are dated before the last dip.
+		s.sampleUntil(time.Minute)
+		requireBounds(t, s.feed, 100, 325)
 		requirePrice(t, 0, s.sampleUntil(90*time.Second))
+		requireBounds(t, s.feed, 97, 325)
 	})
 }
 

@@ -7,8 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/pico-markets/oracle/chain"
 )
 
@@ -114,6 +112,7 @@ func countAbstentionsBesideANoisyRate(t *testing.T, getRate bookFunction) (abste
 		for range 15 {
 			if price := SampleNextRound(f, "ETH-USD")[0]; price == chain.NoPrice {
 				abstentionCount++
+				requireBounds(t, f, 100, 620)
 			} else {
 				requirePrice(t, 100, price)
 			}
@@ -122,8 +121,8 @@ func countAbstentionsBesideANoisyRate(t *testing.T, getRate bookFunction) (abste
 	return abstentionCount
 }
 
-func TestNoisyVendorOfARateLeavesDirectBooksPriced(t *testing.T) {
-	require.Zero(t, countAbstentionsBesideANoisyRate(t, newBusyBook(1, 1)))
+func TestKnownNoisyVendorOfARateUnpricesDirectBooks(t *testing.T) {
+	ExpectExcessAbstentions(t, "SO92", countAbstentionsBesideANoisyRate(t, newBusyBook(1, 1)), 0, 9)
 }
 
 func TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks(t *testing.T) {

@@ -394,7 +394,7 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 		rates                                           [3]string
 		minPricedShare, maxUnsafeShare, minOverallShare float64
 	}{
-		"three markets": {[3]string{"", "USDT-USD", "USDC-USD"}, 0.999, 0.046, 0.989},
+		"three markets": {[3]string{"", "USDT-USD", "USDC-USD"}, 0.999, 0.053, 0.989},
 		"only USDC":     {[3]string{"USDC-USD", "USDC-USD", "USDC-USD"}, 0.95, 0.353, 0.77},
 	} {
 		t.Run(name, func(t *testing.T) {

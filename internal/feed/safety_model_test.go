@@ -32,6 +32,8 @@ const (
 type servedBook struct {
 	market.Quote
 	servedAt, orderedAt, priceChangedAt time.Time
+	// previousOrderAt is the orderedAt before the last one.
+	previousOrderAt time.Time
 	// possibleOrderAt also counts a return to an earlier book.
 	possibleOrderAt time.Time
 	// firstJumpAt and lastJumpAt are responses whose bid differed from the previous one by over minDissentRatio.
@@ -141,7 +143,7 @@ func (b *bookHistory) recordChange(previous *servedBook, isRepeated bool, model 
 		b.orderedAt = time.Time{}
 	case !isRepeated:
 		b.recentOrders = append(b.recentOrders[max(0, len(b.recentOrders)-recentBookCount):], previous.servedAt)
-		b.orderedAt = previous.servedAt
+		b.previousOrderAt, b.orderedAt = b.orderedAt, previous.servedAt
 		b.orderCount++
 		recentInterval := b.orderedAt.Sub(b.recentOrders[0]) / time.Duration(len(b.recentOrders)-1)
 		b.usualSilence = max(model.period*4/5, model.silenceFactor*min(recentInterval, b.orderedAt.Sub(b.firstServedAt)/b.orderCount))
@@ -228,8 +230,10 @@ func (s bookSet) hasSafePrice(allBooks bookSet) bool {
 		isSuperseded := slices.ContainsFunc(allBooks, func(other servedBook) bool {
 			return other.Quote != book.Quote && other.hasMovedAway(median, maxErrorBps-safetyMarginBps, validAt)
 		})
+		// One order after a dissent may be an error of a frozen book.
+		hasOrders := !book.orderedAt.Before(start) && (time.Since(start) >= maxOrderAge || !book.previousOrderAt.Before(start))
 		switch deadline := book.orderedAt.Add(book.usualSilence); {
-		case time.Now().Before(deadline) && !book.orderedAt.Before(start) && !isSuperseded:
+		case time.Now().Before(deadline) && hasOrders && !isSuperseded:
 			active = append(active, book)
 			hasRecentPrice = hasRecentPrice || time.Since(book.priceChangedAt) <= maxPriceAge
 			if book.orderedAt.After(orderedAt) {

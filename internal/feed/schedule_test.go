@@ -85,7 +85,7 @@ func TestRunOfEarlySamplesIsPriced(t *testing.T) {
 func TestIrregularSamplesOfABusyQuoteArePriced(t *testing.T) {
 	// The jitter of serveBitcoin can repeat a recent value, which is no change.
 	serveRising := serveQuotes(func() map[string]any {
-		return map[string]any{"BTC-USD": 100 + float64(time.Now().UnixMilli()%1e6)*1e-6}
+		return map[string]any{"BTC-USD": 100 + float64(time.Since(virtualStart).Milliseconds())*1e-6}
 	})
 	for _, latencyMs := range []time.Duration{5, 60, 150, 300} {
 		for _, meanIntervalMs := range []int{500, 700, 1000} {
@@ -158,9 +158,12 @@ func TestSlowSourceIsPolledEarlyEnough(t *testing.T) {
 			f := StartMockFeed(t, period, Config{}, MockVendors{
 				"a": addLatency(latency, switchAfter(crashAt, serveBitcoin(100), serveBitcoin(1))),
 			})
-			for _, expected := range []float64{100, 100, 100, 100, 100, 1, 1} {
-				requirePrice(t, expected, SampleNextRound(f, "BTC-USD")[0])
-			}
+			requireRounds(t, f, "BTC-USD", 100, 100, 100, 100, 100)
+			// The jump is not firm before two later orders, but the next round must estimate it.
+			SampleNextRound(f, "BTC-USD")
+			requirePrice(t, 1, f.Inspect().Pairs[0].Estimate)
+			SampleNextRound(f, "BTC-USD")
+			requireRounds(t, f, "BTC-USD", 1, 1)
 		})
 	}
 }

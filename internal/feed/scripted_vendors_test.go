@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -20,8 +21,10 @@ type bookMap map[string]stream.Quote
 // scriptedVendor streams the result of getBooks every gapStep, or serves it to polls. A stream is down while that result is nil.
 type scriptedVendor struct {
 	isPolled, isConverted, hasTimestamps bool
-	minInterval                          time.Duration
-	getBooks                             func(elapsed time.Duration) bookMap
+	// An inverted vendor lists X as the quote currency. latency delays each response to a poll.
+	isInverted           bool
+	minInterval, latency time.Duration
+	getBooks             func(elapsed time.Duration) bookMap
 }
 
 // scriptedTest passes the books of vendors to successive feeds of one state directory.
@@ -31,6 +34,7 @@ type scriptedTest struct {
 	pairs          []string
 	vendors        []scriptedVendor
 	stateDirectory string
+	stopPollers    func()
 }
 
 // newBook returns a book whose last new order was at orderedAt.
@@ -76,7 +80,7 @@ func (s *scriptedTest) startFeed() {
 		name := fmt.Sprint("v", index)
 		if vendor.isPolled {
 			text += FormatSources(name + "\nbid_path = 'bid'\nask_path = 'ask'\nprice_path = 'last'\nactivity_paths = ['size']")
-			handlers[name] = serveQuotes(vendor.listEntries)
+			handlers[name] = vendor.servePolls
 		} else {
 			text += fmt.Sprintf("[[feed.sources]]\nname = %q\nvendor = %[1]q\nstream = 'okx'\nurl = 'ws://127.0.0.1/%[1]s'\n", name)
 		}
@@ -88,6 +92,11 @@ func (s *scriptedTest) startFeed() {
 		}
 		if vendor.isConverted {
 			text += "convert_via = 'USDT-USD'\n"
+		}
+		if vendor.isInverted && vendor.isConverted {
+			text += "symbols.X-USD = {symbol = 'USDT-X', invert = true, convert_via = 'USDT-USD'}\n"
+		} else if vendor.isInverted {
+			text += "symbols.X-USD = {symbol = 'USD-X', invert = true}\n"
 		}
 	}
 	options := Options{Period: gapPeriod, StateDirectory: s.stateDirectory, Transport: HandlerTransport{handlers}}
@@ -102,11 +111,26 @@ func (s *scriptedTest) startFeed() {
 			running.Go(func() { f.runPoller(ctx, current) })
 		}
 	}
-	s.feed = f
-	s.t.Cleanup(func() {
+	s.feed, s.stopPollers = f, func() {
 		cancel()
 		running.Wait()
-	})
+	}
+	s.t.Cleanup(s.stopPollers)
+}
+
+// restartAfter saves the history as a graceful stop does.
+func (s *scriptedTest) restartAfter(downtime time.Duration) {
+	s.stopPollers()
+	SaveState(s.feed, true)
+	time.Sleep(downtime)
+	s.startFeed()
+}
+
+func (v scriptedVendor) servePolls(writer http.ResponseWriter, request *http.Request) {
+	serveQuotes(v.listEntries)(writer, request)
+	if v.latency > 0 {
+		time.Sleep(v.latency)
+	}
 }
 
 // listEntries serves a book without a spread as a last trade.

@@ -58,6 +58,10 @@ func (m vendorMove) serveBooks(pairs []string) http.HandlerFunc {
 
 // sampleQuietPairAfterEvent returns the first price of X-USD after eventAt.
 func sampleQuietPairAfterEvent(t *testing.T, vendors ...vendorMove) chain.Price {
+	return inspectQuietPairAfterEvent(t, vendors...).Price
+}
+
+func inspectQuietPairAfterEvent(t *testing.T, vendors ...vendorMove) feed.PairStatus {
 	pairs := []string{"X-USD"}
 	for index := range busyPairCount {
 		pairs = append(pairs, fmt.Sprintf("BUSY%d-USD", index))
@@ -76,7 +80,7 @@ func sampleQuietPairAfterEvent(t *testing.T, vendors ...vendorMove) chain.Price 
 	}
 	price := feed.SampleNextRound(f, pairs...)[0]
 	require.Equal(t, price, f.Inspect().Pairs[0].Price)
-	return price
+	return f.Inspect().Pairs[0]
 }
 
 // In every case the first vendor moves X-USD, and the four others have not changed it since. Whatever the busy pairs show,
@@ -102,11 +106,16 @@ func TestQuietBooksDoNotOutvoteAVendorThatIsWrongOnOtherPairs(t *testing.T) {
 	}
 }
 
-func TestWildOutliersOnManyPairsLeaveAQuietPairPriced(t *testing.T) {
+// The outlier may be a real gap beside two frozen books.
+func TestBoundsOfAQuietPairCoverAWildOutlier(t *testing.T) {
 	for _, quietPrice := range []float64{0.1, 20, 1e6} {
 		synctest.Test(t, func(t *testing.T) {
 			wild := vendorMove{busyPrice: 0.1, quietPrice: quietPrice, movedCount: 9}
-			require.InDelta(t, 100, sampleQuietPairAfterEvent(t, wild, vendorMove{}, vendorMove{}).Float64(), 0.01)
+			status := inspectQuietPairAfterEvent(t, wild, vendorMove{}, vendorMove{})
+			require.Equal(t, chain.NoPrice, status.Price)
+			require.NotEqual(t, chain.NoPrice, status.Estimate)
+			isMissed := status.LowerBound.Float64() > min(100, quietPrice) || status.UpperBound.Float64() < max(100, quietPrice)
+			require.False(t, isMissed, "%+v", status)
 		})
 	}
 }

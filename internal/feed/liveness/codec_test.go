@@ -73,7 +73,12 @@ func TestCodecRestoresEveryField(t *testing.T) {
 	saved.source.delayMeter.hasAgreed = false
 	saved.quote.delay.cacheAge = 0
 	saved.quote.hasOrderSinceCrash = false
+	// A gap makes these irrelevant, or they are learned again within seconds.
+	saved.source.ReconnectedAt, saved.source.streamMeasuredAt, saved.source.outlierAt, saved.source.wildOutlierAt = 0, 0, 0, 0
+	saved.quote.steps = stepHistory{confirmedSides: saved.quote.sides}
+	saved.quote.drift, saved.quote.streamRegularity, saved.quote.previousValidAt = driftMeter{}, regularity{}, 0
 	for index := range saved.quote.departures {
+		saved.quote.departures[index].previousValidAt = 0
 		saved.quote.departures[index].hasOrderSinceCrash = false
 	}
 	require.Equal(t, saved, restored)

@@ -16,6 +16,7 @@ func (q *Quote) replaceEvidence(observation *Observation) {
 	*q = Quote{}
 	q.initialize(observation)
 	q.book, q.moves, q.sides, q.moveMidpoint = inherited.book, inherited.moves, inherited.sides, inherited.moveMidpoint
+	q.steps = inherited.steps
 	q.fingerprints, q.fingerprintIndex = inherited.fingerprints, inherited.fingerprintIndex
 	if !q.hasFingerprint(&observation.Book) {
 		q.addFingerprint(&observation.Book)

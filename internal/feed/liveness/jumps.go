@@ -71,20 +71,31 @@ func (t *Term) isDisputedBy(other *Term) bool {
 	if other.Value == 0 || isWithin(t.Value, other.Value, jumpRatio) || other.getBookAt(other.Value).clampValue(t.Value) == t.Value {
 		return false
 	}
-	isActive := other.Reading.State == StateLive || other.Reading.State == StateOverdue ||
-		other.Reading.State == StateFrozen && other.ObservedAt.Sub(other.ChangedAfter) < maxOverdueTime ||
-		other.Reading.State == StateWideSpread && other.ObservedAt.Sub(other.ChangedAfter) < defaultMaxLiveSilence ||
-		other.Reading.State == StateQuiet && other.ObservedAt.Sub(other.moves.movedAt) < defaultMaxLiveSilence
-	distance := math.Log(t.Value / other.Value)
+	distance, isUnit := math.Log(t.Value/other.Value), !isWithin(t.Value, other.Value, minUnitRatio)
 	return slices.ContainsFunc(t.moves.jumps, func(first jump) bool {
-		hasStayed := other.ChangedAfter.Sub(first.at) > minDisputeTime && !isWithin(t.Value, other.Value, minUnitRatio)
 		ownJumps, otherJumps := t.sumJumpsSince(first.at), other.sumJumpsSince(first.at)
 		explainsDistance := math.Abs(distance-ownJumps+otherJumps) < math.Abs(distance)/2
-		return (isActive || hasStayed) && explainsDistance && math.Abs(ownJumps) > math.Abs(otherJumps)
+		return explainsDistance && math.Abs(ownJumps) > math.Abs(otherJumps) && other.isActiveAfter(first.at, isUnit)
 	})
 }
 
-// isOutlierFrom reports whether t has jumped by over outlierRatio from the price of other.
-func (t *Term) isOutlierFrom(other *Term) bool {
-	return !isWithin(t.Value, other.Value, outlierRatio) && t.isDisputedBy(other)
+// isActiveAfter reports whether the market of t may have traded on after the jump of another vendor at jumpedAt. Only new orders
+// show that. A stopped quote needs one after the jump, or within minDisputeTime if isUnit, which means a distance over minUnitRatio.
+func (t *Term) isActiveAfter(jumpedAt Instant, isUnit bool) bool {
+	if isUnit && t.NewOrderAfter.Sub(jumpedAt) > minDisputeTime {
+		return true
+	}
+	silence := t.ObservedAt.Sub(t.NewOrderAfter)
+	switch t.Reading.State {
+	case StateLive:
+		return true
+	case StateOverdue, StateFrozen:
+		isRecent := t.Reading.State == StateOverdue || silence < maxOverdueTime
+		return isRecent && t.NewOrderAfter > jumpedAt || isUnit && silence < minDisputeTime
+	case StateWideSpread:
+		return silence < defaultMaxLiveSilence
+	case StateQuiet:
+		return t.ObservedAt.Sub(t.moves.movedAt) < defaultMaxLiveSilence
+	}
+	return false
 }
