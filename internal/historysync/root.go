@@ -134,6 +134,15 @@ func (r *Root) CheckRounds(rounds ...*chain.Round) error {
 	return nil
 }
 
+// CheckRetiredKeys returns trust.ErrUnverifiable if a committee that the checkpoint shows as retired contradicts it with header.
+// That blames only the sender, whereas a contradiction by the checkpoint's own committee needs the operator.
+func (r *Root) CheckRetiredKeys(header *chain.Header) error {
+	if !r.Checkpoint.IsRetired(header.CommitteeHash) {
+		return nil
+	}
+	return r.checkHeader(header)
+}
+
 // checkHeader accepts a header that follows a later restart, which may have dropped the checkpoint's round.
 func (r *Root) checkHeader(header *chain.Header) error {
 	if r.Checkpoint.Header.Height == 0 || header.Supersedes(&r.Checkpoint.Header) && !r.Checkpoint.IsRetired(header.CommitteeHash) {

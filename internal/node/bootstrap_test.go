@@ -54,3 +54,30 @@ func TestRestartMayReplaceTheRoundOfTheCheckpointByItsBase(t *testing.T) {
 	f.start()
 	f.requireRoundResponse(5, http.StatusOK, successor.Header.Hash().String())
 }
+
+func TestReplicaCanRefuseAContradictionByRetiredKeys(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	f.publishRounds(1)
+	f.shutDown()
+	fork, next := *f.builder, f.builder.NewCommittee(1, 4, chaintest.NewPairs(1))
+	handover, _ := f.builder.Extend(chaintest.Options{Approve: next})
+	for !handover.Header.IsHandover() {
+		handover, _ = f.builder.Extend(chaintest.Options{})
+	}
+	currentFork := *f.builder
+	trusted, _ := f.builder.Extend(chaintest.Options{})
+	terms := []trust.Term{
+		{FirstRound: 1, CommitteeHash: f.home.Genesis.Committee.Hash()}, {FirstRound: trusted.Header.Round, CommitteeHash: next.Hash()},
+	}
+	f.checkpointFile = filepath.Join(t.TempDir(), "checkpoint.json")
+	require.NoError(t, jsonfile.Write(f.checkpointFile, trust.Checkpoint{FormatVersion: 1, Header: trusted.Header, Terms: terms}, 0o600))
+	f.start()
+
+	checkRetiredKeys := f.machine.config.CheckRetiredKeys
+	forged, _ := fork.Extend(chaintest.Options{Round: trusted.Header.Round})
+	require.ErrorIs(t, checkRetiredKeys(&forged.Header), trust.ErrUnverifiable)
+	require.NoError(t, checkRetiredKeys(&handover.Header))
+	forked, _ := currentFork.Extend(chaintest.Options{Round: trusted.Header.Round + 1})
+	require.NoError(t, checkRetiredKeys(&forked.Header))
+}

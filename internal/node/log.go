@@ -62,6 +62,7 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 			recovery.Reason)
 	}
 	config.Checkpoint.Height, config.Checkpoint.IsSupersededBy = d.root.Checkpoint.Header.Height, d.root.IsSupersededBy
+	config.CheckRetiredKeys = d.root.CheckRetiredKeys
 	d.isLogUnreadable = recovery.IsUnreadable
 	if err := d.configureDiscovery(h, &config); err != nil {
 		return err

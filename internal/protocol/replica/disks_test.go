@@ -33,6 +33,8 @@ type diskNetwork struct {
 	evidence  []*chain.Evidence
 	// checkpointHeight is the Config.Checkpoint.Height of later starts.
 	checkpointHeight uint64
+	// checkRetiredKeys is the Config.CheckRetiredKeys of later starts.
+	checkRetiredKeys func(*chain.Header) error
 }
 
 type link [2]int
@@ -117,7 +119,7 @@ func (n *diskNetwork) startNodes(ids ...int) {
 			Genesis: n.genesis, Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, Random: n.random,
 			Sample:  func([]string) chain.Report { return chain.NewExactReport([]chain.Price{chain.MinPrice}) },
 			History: node, Log: slices.Clone(node.log), IsLogLost: node.isLogLost,
-			Checkpoint: signing.Checkpoint{Height: n.checkpointHeight},
+			Checkpoint: signing.Checkpoint{Height: n.checkpointHeight}, CheckRetiredKeys: n.checkRetiredKeys,
 		}, n.now)
 		require.NoError(n.t, err)
 		n.resumeNode(id)

@@ -189,7 +189,8 @@ func (r *Replica) receiveIncarnationProof(p *peers.Peer, proof *wire.BallotProof
 
 	decision, err := r.signing.GetChain().VerifyDecision(proof)
 	switch {
-	case decision != nil && decision.Claim == claim:
+	case decision != nil && decision.Claim == claim &&
+		(r.config.CheckRetiredKeys == nil || r.config.CheckRetiredKeys(&decision.Base.Header) == nil):
 		r.incarnations.noteDecision(decision, err == nil)
 	// A node that has yet to fetch a handover cannot verify the restarts of the next committee.
 	case !errors.Is(err, restart.ErrOtherCommittee):

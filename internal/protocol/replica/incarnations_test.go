@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -134,4 +135,40 @@ func TestIntactMemberFollowsAnEarlierRestartToTheBaseOfALaterOne(t *testing.T) {
 	require.Equal(t, n.nodes[0].rounds[len(n.nodes[0].rounds)-1].Header, n.nodes[3].rounds[len(n.nodes[3].rounds)-1].Header)
 	require.Empty(t, n.getWaitReason(3))
 	require.NoError(t, n.findFork())
+}
+
+// Member 0 has a checkpoint after round 4. Member 3 has used the retired keys to certify another round 2, or to restart on it.
+func TestRoundOfRetiredKeysThatContradictsTheCheckpointIsDropped(t *testing.T) {
+	for _, isBase := range []bool{false, true} {
+		builder := newDiskBuilder()
+		rounds := builder.ExtendWithoutTranscripts(1)
+		forger := *builder
+		forged, _ := forger.Extend(chaintest.Options{Round: 3})
+		if isBase {
+			forged.Certificate = forger.Restart(4)
+		}
+		rounds = append(rounds, builder.ExtendWithoutTranscripts(3)...)
+		n := newNetworkWithRounds(t, builder, rounds)
+		n.nodes[0].rounds, n.nodes[3].rounds = rounds[:1:1], []*chain.Round{rounds[0], forged}
+		n.startNodes(3)
+
+		refusalCount := 0
+		n.checkpointHeight, n.checkRetiredKeys = 8, func(header *chain.Header) error {
+			if header.Hash() != forged.Header.Hash() {
+				return nil
+			}
+			refusalCount++
+			return errors.New("the header contradicts the checkpoint")
+		}
+		n.isDropped = func(_, _ int, message *wire.Message) bool { return isBase && message.GetSyncResponse() != nil }
+		n.startNodes(0)
+		n.runFor(period / 2)
+		require.Positive(t, refusalCount)
+		require.EqualValues(t, 2, n.nodes[0].LatestHeight())
+
+		n.stopNodes(3)
+		n.isDropped = nil
+		n.startNodes(1, 2)
+		n.requireHeight(10, 3*period)
+	}
 }

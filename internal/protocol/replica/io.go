@@ -64,6 +64,8 @@ type Config struct {
 	IsLogLost bool
 	// Checkpoint is the node's, or zero. The member votes at no height up to it, unless a restart supersedes it.
 	Checkpoint signing.Checkpoint
+	// CheckRetiredKeys, if not nil, returns an error for a header of a retired committee that contradicts the checkpoint.
+	CheckRetiredKeys func(*chain.Header) error
 	// HandoverProof is the last Output.HandoverProof of an earlier process, or nil.
 	HandoverProof *wire.SyncResponse
 	// GatewayCount gateways get each Output.GatewayRequest.

@@ -103,7 +103,8 @@ func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 	}
 
 	h := r.findHeight(message.GetHeight())
-	if h == nil || message.GetIncarnation() != r.tip.Incarnation {
+	// The members of a height before the checkpoint may have retired, so only sync supplies its round.
+	if h == nil || message.GetIncarnation() != r.tip.Incarnation || r.tip.Header.Height < r.config.Checkpoint.GetHeight(&r.tip) {
 		r.reportDrop(wire.DropOld)
 		return
 	}

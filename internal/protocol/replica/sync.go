@@ -97,6 +97,7 @@ func (r *Replica) getKnownChain() verification.Chain {
 		Tip:          r.tip,
 		Verifier:     r.config.Verifier,
 		GetCommittee: func(hash chain.Hash) *chain.Committee { return r.documents.byHash[hash] },
+		CheckHeader:  r.config.CheckRetiredKeys,
 	}
 }
 

@@ -94,6 +94,8 @@ type Chain struct {
 	AcceptsUnprovenJump bool
 	// Succession follows Tip. The handovers of a jump continue it.
 	Succession Succession
+	// CheckHeader, if not nil, must accept each round and handover of a Result.
+	CheckHeader func(*chain.Header) error
 }
 
 // Round is a verified successor. Transcript and Pending are nil if the response lacks them.
@@ -116,6 +118,24 @@ type Result struct {
 
 // VerifyResponse checks the answer to a request for height. A Result with a Fork comes with the contradiction as its error.
 func (c Chain) VerifyResponse(response *wire.SyncResponse, height uint64) (Result, error) {
+	result, err := c.verifyCertifiedContent(response, height)
+	if c.CheckHeader == nil {
+		return result, err
+	}
+	var refusal error
+	for _, synced := range result.Rounds {
+		refusal = cmp.Or(refusal, c.CheckHeader(&synced.Round.Header))
+	}
+	for _, handover := range result.Succession.Handovers {
+		refusal = cmp.Or(refusal, c.CheckHeader(&handover.Header))
+	}
+	if refusal != nil {
+		return Result{}, refusal
+	}
+	return result, err
+}
+
+func (c Chain) verifyCertifiedContent(response *wire.SyncResponse, height uint64) (Result, error) {
 	if IsSuccession(response) && c.AcceptsUnprovenJump {
 		succession, err := c.verifySuccession(response)
 		if err != nil {

@@ -1,6 +1,7 @@
 package verification
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,5 +45,23 @@ func TestContradictingRoundIsAForkOnlyWithAValidCertificate(t *testing.T) {
 		result, err := newChain(builder).VerifyResponse(newResponse(other, transcript), other.Header.Height)
 		require.ErrorIs(t, err, chain.ErrInvalidSignature)
 		require.Zero(t, result)
+	}
+}
+
+func TestRefusalOfOneHeaderDiscardsTheWholeResponse(t *testing.T) {
+	errRefused := errors.New("refused")
+	f := newJumpFixture(t)
+	accepted, err := f.verify()
+	require.NoError(t, err)
+	for _, refused := range []*chain.Header{&accepted.Rounds[0].Round.Header, &accepted.Jump.Handovers[0].Header, {}} {
+		f.known.CheckHeader = func(header *chain.Header) error {
+			if header.Hash() == refused.Hash() {
+				return errRefused
+			}
+			return nil
+		}
+		result, err := f.verify()
+		require.Equal(t, refused.Height != 0, errors.Is(err, errRefused))
+		require.Equal(t, refused.Height != 0, result.Jump == nil)
 	}
 }
