@@ -28,6 +28,8 @@ Each file records one design decision: the problem, every option with its number
 ## Restarts and history
 
 - [Fence and restarts](restarts.md)
+- [Endorsing the base of a restart](endorsements.md)
+- [Verify before adopting](verify-before-adopting.md)
 - [What a start still costs](costs-of-a-start.md)
 - [Discovery before a restart](discovery.md)
 - [Catch-up without any particular round](catch-up-without-rounds.md)
@@ -163,6 +165,7 @@ Each file records one design decision: the problem, every option with its number
 - [Tests of 9cdf2d5 that no other list names](replaced-tests-renamed.md)
 - [Tests replaced with the recovery handshake](replaced-tests-restarts.md)
 - [Tests of the sources that interval fusion replaced](replaced-tests-sources.md)
+- [Tests replaced with endorsements and linked orphans](replaced-tests-endorsements.md)
 - [Replaced tests of the store](replaced-tests-store.md)
 - [Replaced tests of the TypeScript SDK](replaced-tests-typescript-sdk.md)
 - [Loosened tests](loosened-tests.md)

@@ -7,6 +7,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [KN24](bugs/KN24-restart-of-a-needed-member-loses-a-round.md) | The restart of a member that the quorum needs loses the round in progress | open. It takes a fault beyond the budget, and costs one round | expected failure: `TestKnownRestartOfANeededMemberLosesTheRoundInProgress` (`internal/protocol/replica`) |
 | [CL103](bugs/CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | open. At a validator's request limit, each history reader without keep-alive, as behind a default nginx, delays the latest price on a new connection by 1 ms. | expected failure: `TestKnownReadsOnNewConnectionsDelayOtherRequests` (`internal/api/httpserver`) |
 | [CL305](go-sdk-layers.md) | The last price of a pair that was delisted in format 1 is expensive | open. It loads every committee of version 1: 53 requests and 2.8 MB for 50 committees of 120 members. | `TestCostOfAReadIsIndependentOfTheLengthOfHistory` (`client`) |
 | [CO120](bugs/CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/protocol/scenarios/inclusion`) |
@@ -84,6 +85,18 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CO606](bugs/CO606-stale-seal-ballot-stops-validators.md) | One faulty member stopped every honest validator, and erased a transcript | fixed | `TestCompleteBlockOfAStaleSealIsNoBallot` (`internal/protocol/restart`) |
+| [CO603b](bugs/CO603b-served-rounds-become-skipped.md) | A restart on a handover proved served rounds `skipped` (also KN2) | fixed | `TestRoundsBeforeTheRestartOfAnUncertifiedHandoverAreUnknown` (`internal/protocol/replica`), `TestUncertifiedHandoverFencesTheNextCommitteeUntilItsRestart` (`internal/protocol/signing`) |
+| [CO600b](bugs/CO600b-restarts-around-a-handover-halt.md) | Two power losses around a handover halted a quorum with intact disks | fixed | `TestRestartOfTheNextCommitteeOutlastsAPowerLoss` (`internal/protocol/replica`) |
+| [CO607](bugs/CO607-unlinked-restart-proof-blocks-sync.md) | One proof of a restart stopped a member's catch-up, and the quorum halted | fixed | `TestProofOfARestartWithAnUnlinkedBaseStopsNoCatchUp` (`internal/protocol/replica`) |
+| [CO611](bugs/CO611-earlier-restart-is-ignored.md) | After rollbacks to different snapshots, an intact validator stayed on a dropped branch | fixed | `TestIntactMemberFollowsAnEarlierRestartToTheBaseOfALaterOne` (`internal/protocol/replica`) |
+| [CO610](bugs/CO610-certificate-of-an-unreadable-base.md) | A validator exited when a base's certificate arrived while that round was unreadable | fixed | `TestCertificateOfAnUnreadableBaseStopsNoValidator` (`internal/node`) |
+| [CO612](bugs/CO612-retired-keys-stop-a-lagging-validator.md) | One peer with retired keys could stop a validator that was behind its checkpoint | fixed | `TestRoundOfRetiredKeysThatContradictsTheCheckpointIsDropped` (`internal/protocol/replica`), `TestReplicaCanRefuseAContradictionByRetiredKeys` (`internal/node`) |
+| [CO613](bugs/CO613-lost-committee-files-fail-an-append.md) | The loss of both files of the current committee could stop a running node | fixed | `TestAppendNeedsNoFileOfTheCommitteeInOffice` (`internal/store`) |
+| [CO605](bugs/CO605-served-round-lost-with-one-disk.md) | One lost disk of four left a served round `unknown` for good (also HI600) | fixed | `TestServedRoundOutlastsTheOnlyDiskWithItsCertificate` (`internal/protocol/replica`), `TestEndorsementsKeepOneValueAndRecoverCertifiedRounds` (`internal/protocol/signing`) |
+| [HI606](bugs/HI606-handover-lost-with-a-departing-member.md) | A served handover stayed `unknown`, while its departing holder reported `retired` | fixed | `TestDepartingMemberRetiresOnceTheMembersHoldItsCertificate` (`internal/protocol/replica`) |
+| [HI607](bugs/HI607-late-certificate-is-not-fetched.md) | A base's late certificate was not fetched after 16 restarts, or after another handover (also CO608) | fixed | `TestEveryUncertifiedBaseGetsItsCertificate` (`internal/historysync`), `TestManifestListsEachBaseUntilItsCertificateArrives` (`internal/store`) |
+| [KN18](bugs/KN18-read-error-stops-a-truncation.md) | A truncation stopped the validator at a read error, or filled its disk (also RV4) | fixed | `TestTruncationSucceedsAndDeletesNothingThatAFaultHides`, `TestOrphansShareTheFilesOfTheirTranscriptsAndOutlastRetention` (`internal/store`) |
 | [HI601b](bugs/HI601b-gap-hides-stored-handovers.md) | A gap hid a stored handover, so no client could verify the fresh prices of that node (also OP600 and ST600) | fixed | `TestHandoverInAGapIsServedAfterAStoredOne` (`internal/historysync`) |
 | [OP611](bugs/OP611-restarts-before-the-checkpoint-are-not-served.md) | A node had no restart before its checkpoint or retention, so a truncated client got no latest price (the nodes' part of CL602) | fixed | `TestRestartsBeforeTheCheckpointAreBackfilledAndServed` (`internal/historysync`), `TestRetentionKeepsTheFirstHeaderOfEachRestart` (`internal/store`) |
 | [CO313b](bugs/CO313b-gateway-waits-below-a-gap.md) | A gateway stayed stale for up to 128 rounds below a gap of its upstream, and for good on a dropped branch | fixed | `TestGatewayJumpsOverTheFewRoundsThatItsUpstreamLacks`, `TestGatewayLeavesADroppedBranchBesideAnUpstreamThatStartedAfterTheRestart` (`internal/gateway`) |
