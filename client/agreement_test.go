@@ -283,9 +283,7 @@ func TestSDKsAgreeWithTheAPIOnRandomQuestions(t *testing.T) {
 		test := newAgreementCase(t, steps.String(), network, network, startNode(t, network).URL, questions...)
 		cases, answers = append(cases, test), append(answers, answerInGo(t, test))
 		for index, q := range questions {
-			if q.Kind != "time" {
-				assert.Equal(t, answers[len(answers)-1][index], answerInHTTP(t, test.URL, q), "%s: %v", test.Name, q)
-			}
+			assert.Equal(t, answers[len(answers)-1][index], answerInHTTP(t, test.URL, q), "%s: %v", test.Name, q)
 		}
 	}
 	requireAgreement(t, cases, answers)

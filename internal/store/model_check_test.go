@@ -128,11 +128,17 @@ func (c storeChecker) checkRoundLookups() {
 				require.Equal(c.t, &SkippedError{number, header.Round}, err)
 			}
 		}
-		for _, delayMs := range []int64{0, 1} {
+		for _, delayMs := range []int64{0, 1, c.store.options.Genesis.PeriodMs} {
+			isGapReached := delayMs > 1 && position+1 < len(c.branch)
+			if isGapReached && c.branch[position+1].Header.TimestampMs <= header.TimestampMs+delayMs {
+				continue
+			}
 			switch round, err := c.store.RoundAtTime(header.TimestampMs + delayMs); {
 			case c.isRefused(err):
-			case delayMs > 0 && position+1 < len(c.branch) && c.branch[position+1].Header.Incarnation > header.Round+1:
+			case isGapReached && c.branch[position+1].Header.Incarnation > header.Round+1:
 				c.requireUnknown(header.Round+1, err)
+			case isGapReached && c.branch[position+1].Header.Round > header.Round+1 && !c.isCertified(position+1):
+				require.Equal(c.t, &UnknownError{Round: header.Round + 1}, err)
 			default:
 				c.requireRound(position, round, err)
 			}
@@ -142,9 +148,17 @@ func (c storeChecker) checkRoundLookups() {
 	require.ErrorIs(c.t, err, ErrNotPublished)
 }
 
+// isCertified also holds for a round that is not stored.
+func (c storeChecker) isCertified(position int) bool {
+	stored := c.stored[uint64(position+1)]
+	return stored == nil || stored.IsCertified()
+}
+
 func (c storeChecker) checkLastPrices() {
 	for _, pair := range modelPairs {
 		pricedPosition, wasListed := -1, false
+		// expected holds the answer at each position. That of an uncertified base is its parent's.
+		expected := map[int]int{-1: -1}
 		for position, inChain := range c.branch {
 			committee := c.Committees[inChain.Header.CommitteeHash]
 			pairIndex := committee.FindPair(pair)
@@ -154,12 +168,20 @@ func (c storeChecker) checkLastPrices() {
 			if wasListed = pairIndex >= 0; wasListed && inChain.Results[pairIndex].IsPriced() {
 				pricedPosition = position
 			}
+			switch {
+			case !c.isCertified(position):
+				expected[position] = expected[position-1]
+			case pricedPosition == position:
+				expected[position] = position
+			default:
+				expected[position] = expected[pricedPosition]
+			}
 			switch round, err := c.store.LastPriced(pair, inChain.Header.Height); {
 			case c.isRefused(err):
-			case pricedPosition < 0:
+			case expected[position] < 0:
 				require.ErrorIs(c.t, err, ErrNotFound)
 			default:
-				c.requireRound(pricedPosition, round, err)
+				c.requireRound(expected[position], round, err)
 			}
 		}
 	}

@@ -68,7 +68,8 @@ func (c storeChecker) checkCandles(pair string, fromMs, toMs, intervalMs int64) 
 		nextMs += min(intervalMs, toMs-nextMs)
 		rounds := c.listRoundsBetween(candle.StartMs, nextMs-1)
 		expected := c.computeCandle(pair, rounds, candle.StartMs, nextMs-1)
-		expected.IsComplete = !slices.Contains(rounds, nil) && nextMs-1 <= newestMs
+		mayChange := slices.ContainsFunc(rounds, func(round *chain.Round) bool { return round == nil || !round.IsCertified() })
+		expected.IsComplete = !mayChange && nextMs-1 <= newestMs
 		if !c.isComplete && !candle.IsComplete {
 			expected.IsComplete, expected.HasUnknownRounds, expected.SkippedCount = false, candle.HasUnknownRounds, candle.SkippedCount
 		}

@@ -50,13 +50,16 @@ func (s *Store) RoundAtTime(timeMs int64) (*chain.Round, error) {
 	if err != nil {
 		return nil, err
 	}
-	if header := &round.Header; header.TimestampMs < timeMs && s.LatestHeader().Incarnation > header.Round {
-		next, err := s.RoundAtHeight(header.Height + 2)
-		if err != nil {
+	// As in an average, a round counts for one period if the next one may be lost.
+	if header := &round.Header; timeMs >= header.TimestampMs+s.options.Genesis.PeriodMs && s.LatestHeader().Round > header.Round {
+		next, err := s.HeaderAtHeight(header.Height + 2)
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		if next.Header.IsUnknown(header.Round + 1) {
+		case next.Header.IsUnknown(header.Round + 1):
 			return nil, &UnknownError{header.Round + 1, next.Header.Round}
+		case !next.IsCertified() && next.Header.Round > header.Round+1:
+			return nil, &UnknownError{Round: header.Round + 1} // An uncertified header proves no gap.
 		}
 	}
 	return s.requireCertified(round)

@@ -83,8 +83,11 @@ func TestUncertifiedBaseIsUnknownUntilItsCertificateArrives(t *testing.T) {
 	first, second := f.Restart(5), f.Restart(7)
 	require.NoError(t, f.store.Append(withCertificate(base, first)))
 	require.Equal(t, f.rounds[0], f.store.LatestCertified())
-	_, err := f.store.LastPriced("BTC-USD", 4)
+	_, err := f.store.Round(2)
 	require.Equal(t, &UnknownError{Round: 2}, err)
+	lastPriced, err := f.store.LastPriced("BTC-USD", 4)
+	require.NoError(t, err)
+	require.Equal(t, f.rounds[0], lastPriced)
 
 	require.ErrorIs(t, f.store.PutCertificate(&base.Header, &f.rounds[0].Certificate), chain.ErrInvalidSignature)
 	require.ErrorIs(t, f.store.PutCertificate(&buildBranch(t, 1, 3).Header, &base.Certificate), ErrConflict)
