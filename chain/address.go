@@ -24,12 +24,20 @@ func SignAddress(signer Signer, sequence uint64, address string) AddressRecord {
 	return record
 }
 
+// CheckAddress returns an error unless address is a host:port that an AddressRecord may hold.
+func CheckAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	portNumber, portErr := strconv.ParseUint(port, 10, 16)
+	if err != nil || portErr != nil || portNumber == 0 || host == "" || len(address) > maxAddressBytes {
+		return fmt.Errorf("address %.80q is not host:port", address)
+	}
+	return nil
+}
+
 // Verify checks the address syntax and the signature.
 func (r *AddressRecord) Verify() error {
-	host, port, err := net.SplitHostPort(r.Address)
-	portNumber, portErr := strconv.ParseUint(port, 10, 16)
-	if err != nil || portErr != nil || portNumber == 0 || host == "" || len(r.Address) > maxAddressBytes {
-		return fmt.Errorf("address %.80q is not host:port", r.Address)
+	if err := CheckAddress(r.Address); err != nil {
+		return err
 	}
 	if !(StandardVerifier{}).Verify(r.PublicKey, r.Message(), r.Signature) {
 		return fmt.Errorf("address %q has an invalid signature for public_key %s", r.Address, r.PublicKey)

@@ -148,6 +148,7 @@ func (d *driver) sampleAsStandby(ctx context.Context) {
 
 // measureHealth precedes each heartbeat. The transport needs seconds to report a silent member, so an active node with a standby
 // probes the members itself, as does a standby of an unhealthy one. An outage of the whole network then changes no role.
+// An active node also tells the peers where its standby is.
 func (d *driver) measureHealth() (health signer.Health) {
 	now, status, lease := time.Now(), d.status.get(), d.signer.GetStatus()
 	stepStartedAt := time.Duration(d.stepStartedAt.Load())
@@ -157,6 +158,8 @@ func (d *driver) measureHealth() (health signer.Health) {
 	if d.isStandby() {
 		health.IsHealthy = health.IsHealthy && status.IsRecovered
 		isProbing = lease.ActiveNode != "" && !lease.IsActiveHealthy
+	} else {
+		d.network.AnnounceStandby(lease.StandbyNode)
 	}
 	if !isProbing {
 		d.probeStartedAt = time.Time{}

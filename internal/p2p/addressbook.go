@@ -29,9 +29,11 @@ const (
 type addressFile struct {
 	FormatVersion int                   `json:"format_version"`
 	Addresses     []chain.AddressRecord `json:"addresses"`
+	// StandbyAddresses has a host:port for each key that has announced a standby.
+	StandbyAddresses map[chain.MemberKey]string `json:"standby_addresses,omitempty"`
 }
 
-// addressBook holds the newest verified record per key.
+// addressBook holds the newest verified record per key, and the address of its standby.
 type addressBook struct {
 	own     chain.AddressRecord
 	changed wakeup.Signal
@@ -40,8 +42,9 @@ type addressBook struct {
 	saveMutex         sync.Mutex
 	hasUnsavedAddress atomic.Bool
 
-	mutex   sync.Mutex
-	records map[chain.MemberKey]chain.AddressRecord
+	mutex            sync.Mutex
+	records          map[chain.MemberKey]chain.AddressRecord
+	standbyAddresses map[chain.MemberKey]string
 }
 
 func (c *Config) listAddressFiles() []string {
@@ -50,9 +53,10 @@ func (c *Config) listAddressFiles() []string {
 
 func openAddressBook(config Config) (*addressBook, error) {
 	book := &addressBook{changed: wakeup.New(), records: map[chain.MemberKey]chain.AddressRecord{}}
+	standbyAddresses := map[chain.MemberKey]string{}
 	var saved []chain.AddressRecord
 	for _, path := range config.listAddressFiles() {
-		records, err := ReadAddressFile(path)
+		file, err := decodeAddressFile(path)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 		case errors.As(err, new(*fs.PathError)):
@@ -61,11 +65,13 @@ func openAddressBook(config Config) (*addressBook, error) {
 		case err != nil:
 			config.Logger.Warn("ignoring the saved peer addresses; peers resend them", "file", path, "error", err)
 		}
-		saved = append(saved, records...)
+		saved = append(saved, file.Addresses...)
+		maps.Copy(standbyAddresses, file.StandbyAddresses)
 	}
 	for _, record := range slices.Concat(config.Addresses, config.Seeds, saved) {
 		book.put(&record)
 	}
+	book.standbyAddresses = standbyAddresses
 	// Only the clock orders a record after those whose sequence numbers were lost with the disk.
 	sequence := max(book.records[config.Key.PublicKey()].Sequence+1, uint64(time.Now().UnixMilli()))
 	book.own = chain.SignAddress(config.Key, sequence, config.AdvertisedAddress)
@@ -80,19 +86,25 @@ func openAddressBook(config Config) (*addressBook, error) {
 
 // ReadAddressFile returns the verified records of a Config.AddressFile.
 func ReadAddressFile(path string) ([]chain.AddressRecord, error) {
+	file, err := decodeAddressFile(path)
+	return file.Addresses, err
+}
+
+// decodeAddressFile omits the records that do not verify.
+func decodeAddressFile(path string) (file addressFile, _ error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return addressFile{}, err
 	}
-	var file addressFile
 	if err := chain.UnmarshalStrict(data, &file); err != nil {
-		return nil, err
+		return addressFile{}, err
 	}
 	if file.FormatVersion != addressFileVersion {
-		return nil, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, addressFileVersion)
+		return addressFile{}, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, addressFileVersion)
 	}
 	// A member can sign an address that is not UTF-8, which JSON alters. That must not cost the other records.
-	return slices.DeleteFunc(file.Addresses, func(record chain.AddressRecord) bool { return record.Verify() != nil }), nil
+	file.Addresses = slices.DeleteFunc(file.Addresses, func(record chain.AddressRecord) bool { return record.Verify() != nil })
+	return file, nil
 }
 
 func (b *addressBook) get(key chain.MemberKey) (record chain.AddressRecord, isKnown bool) {
@@ -114,8 +126,35 @@ func (b *addressBook) put(record *chain.AddressRecord) (isMoved bool) {
 	b.changed.Notify()
 	if isMoved = previous.Address != record.Address; isMoved {
 		b.hasUnsavedAddress.Store(true)
+		// After a takeover, the member's two nodes have swapped their roles.
+		if b.standbyAddresses[record.PublicKey] == record.Address {
+			b.standbyAddresses[record.PublicKey] = previous.Address
+		}
 	}
 	return isMoved
+}
+
+// getStandby returns the address of the standby of key, or "".
+func (b *addressBook) getStandby(key chain.MemberKey) string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.standbyAddresses[key]
+}
+
+func (b *addressBook) putStandby(key chain.MemberKey, address string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.standbyAddresses[key] != address {
+		b.standbyAddresses[key] = address
+		b.changed.Notify()
+	}
+}
+
+// buildFile returns a copy of the book.
+func (b *addressBook) buildFile() addressFile {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return addressFile{addressFileVersion, slices.Collect(maps.Values(b.records)), maps.Clone(b.standbyAddresses)}
 }
 
 // getRecords returns a copy of all records.
@@ -150,15 +189,15 @@ func (n *Network) flushAddresses() {
 		return
 	}
 	for _, path := range n.config.listAddressFiles() {
-		if err := writeAddressFile(path, n.addresses.getRecords()); err != nil {
+		if err := writeAddressFile(path, n.addresses.buildFile()); err != nil {
 			n.config.Logger.Warn("cannot save the peer addresses", "file", path, "error", err)
 		}
 	}
 }
 
-func writeAddressFile(path string, records []chain.AddressRecord) error {
+func writeAddressFile(path string, file addressFile) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return jsonfile.Write(path, addressFile{addressFileVersion, records}, 0o600)
+	return jsonfile.Write(path, file, 0o600)
 }

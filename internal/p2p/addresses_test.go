@@ -85,7 +85,8 @@ func TestAddressRequestsAreNotAmplified(t *testing.T) {
 func TestOneBadAddressDoesNotDiscardTheSavedOthers(t *testing.T) {
 	member := startNode(t, 0)
 	records := []chain.AddressRecord{chain.SignAddress(chaintest.NewKey(2), 1, "[::1%\xff]:1"), member.addresses.own}
-	node := startNode(t, 1, func(config *Config, _ *limits) { require.NoError(t, writeAddressFile(config.AddressFile, records)) })
+	file := addressFile{FormatVersion: addressFileVersion, Addresses: records}
+	node := startNode(t, 1, func(config *Config, _ *limits) { require.NoError(t, writeAddressFile(config.AddressFile, file)) })
 	require.ElementsMatch(t, getKeys(0, 1), node.ListKnownPeers())
 }
 

@@ -37,6 +37,7 @@ const (
 	frameDuplicateRefusal
 	// frameReportEnd replaces frameBulkEnd in a message that package reportcode has coded.
 	frameReportEnd
+	frameStandbyAddress
 )
 
 func (k frameKind) endsBulk() bool { return k == frameBulkEnd || k == frameReportEnd }
@@ -71,6 +72,8 @@ type connection struct {
 	clock        roundTripClock
 	slot         slotpool.Slot
 	isMember     atomic.Bool
+	// standbyAddress is the last one that the peer has announced, or nil.
+	standbyAddress atomic.Pointer[string]
 	// replyCredits counts the large messages that the peer was asked for, last at replyRequestedAt.
 	replyCredits, replyRequestedAt atomic.Int64
 	// unthrottledBytes are exempt from the read rates; see ExemptReply.
@@ -242,6 +245,8 @@ func (c *connection) deliver(kind frameKind, payload []byte) error {
 		return c.network.answerAddressRequest(c, payload)
 	case frameAddressRecords:
 		return c.network.receiveAddressRecords(payload)
+	case frameStandbyAddress:
+		return c.receiveStandbyAddress(string(payload))
 	default:
 		return failureMalformed.wrap("frame has the unexpected kind %d", kind)
 	}

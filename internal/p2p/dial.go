@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,6 +38,7 @@ type dialer struct {
 	addressChanged wakeup.Signal
 	// firstAttemptDone is closed once the first dial has ended, or was not needed or not possible.
 	firstAttemptDone chan struct{}
+	isDialingStandby atomic.Bool
 	// throttle outlives the peer's connections, so a reconnect earns no new burst. Their readers never overlap.
 	throttle readThrottle
 	record   peerRecord
@@ -70,10 +72,13 @@ func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, 
 			maxDelay = maxRefusedRedialDelay
 		} else if err := n.dial(ctx, peer, record.Address); err == nil {
 			continue
-		} else if errors.Is(err, syscall.ECONNREFUSED) {
-			maxDelay = discoveryInterval
 		} else if errors.Is(err, failureMismatch) || errors.Is(err, failureDuplicate) {
 			maxDelay = maxRefusedRedialDelay
+		} else {
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				maxDelay = discoveryInterval
+			}
+			n.dialStandby(ctx, peer, d)
 		}
 		endFirstAttempt()
 		delay = min(delay, maxDelay)

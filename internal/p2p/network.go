@@ -102,6 +102,8 @@ type Network struct {
 	untrimmedBytes atomic.Int64
 	// meshSize is len(mesh), for readers that hold no lock.
 	meshSize atomic.Int64
+	// ownStandbyAddress is the last argument of AnnounceStandby, or nil.
+	ownStandbyAddress atomic.Pointer[string]
 	// meshInitialized is closed by the first SetMesh.
 	meshInitialized chan struct{}
 	// addressesNeeded wakes the address requester.
@@ -249,6 +251,9 @@ func (n *Network) isArbiter(peer chain.MemberKey) bool { return slices.Compare(n
 func (n *Network) updateMembership(c *connection) {
 	if c.isMember.Load() {
 		n.addresses.put(&c.address)
+		if address := c.standbyAddress.Load(); address != nil {
+			n.addresses.putStandby(c.peer, *address)
+		}
 		n.admission.nonMembers.Release(&c.slot)
 	} else {
 		n.admission.nonMembers.Acquire(&c.slot, n.limits.nonMemberCount)
@@ -263,6 +268,7 @@ func (n *Network) serve(c, previous *connection) {
 		<-previous.finished
 	}
 	n.config.Logger.Debug("peer connected", "peer", c.peer, "address", c.socket.RemoteAddr())
+	c.sendStandbyAddress()
 	n.config.Handler.Connect(c.peer)
 	c.close(c.readMessages())
 	n.reportFailure(c.peer, c.socket.RemoteAddr(), c.getCloseCause())
