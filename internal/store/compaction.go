@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store/archive"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
@@ -26,30 +28,67 @@ const (
 // errPostponed means that the rounds of a span are incomplete or have changed, and that a later pass may succeed.
 var errPostponed = fmt.Errorf("compaction is postponed: a round %w", ErrMissing)
 
+var errBackupRunning = errors.New("a backup has locked the rounds directory")
+
 // Compact removes the rounds and transcripts that are past their retention, and compresses the others, except the newest.
 // The store calls it every minute. Before the first round of format 2 it leaves files that the earlier release can read.
+//
+// A backup holds a lock on the rounds directory, because it would miss the rounds that move to a new file after it has listed the
+// directory. Compact changes files only under that lock, and otherwise leaves its work to a later call.
 func (s *Store) Compact(ctx context.Context) error {
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	pacer := &compactionPacer{ctx: ctx, cancel: cancel, backupLock: flock.New(s.segments.directory, flock.SetFlag(os.O_RDONLY))}
+	defer pacer.backupLock.Close()
+	err := pacer.resume()
+	if err == nil {
+		err = s.runCompactionSteps(pacer)
+	}
+	if errors.Is(context.Cause(ctx), errBackupRunning) {
+		s.options.Logger.Info("compaction waits for the end of a backup", "locked_directory", s.segments.directory)
+		return nil
+	}
+	return err
+}
+
+func (s *Store) runCompactionSteps(pacer *compactionPacer) error {
 	if s.LatestHeader().FormatVersion == chain.Format1 {
-		return s.pruneTranscripts(ctx)
+		return s.pruneTranscripts(pacer.ctx)
 	}
-	pacer := &compactionPacer{ctx, time.Now()}
-	return errors.Join(s.pruneRounds(), s.pruneTranscripts(ctx), s.compactRounds(pacer), s.packTranscripts(pacer))
+	return errors.Join(s.pruneRounds(), s.pruneTranscripts(pacer.ctx), s.compactRounds(pacer), s.packTranscripts(pacer))
 }
 
+// compactionPacer holds backupLock except during its pauses, so a backup does not wait for the end of a long pass.
 type compactionPacer struct {
-	ctx       context.Context
-	resumedAt time.Time
+	// ctx ends if backupLock cannot be taken.
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	backupLock *flock.Flock
+	resumedAt  time.Time
 }
 
-// pause sleeps after each compactionBurst, and returns the error of the context.
+// pause sleeps after each compactionBurst, and returns the error of the context. After an error, the caller must change no file.
 func (p *compactionPacer) pause() error {
-	if elapsed := time.Since(p.resumedAt); elapsed >= compactionBurst {
-		ctxtime.Sleep(p.ctx, min(elapsed, time.Second))
-		p.resumedAt = time.Now()
+	elapsed := time.Since(p.resumedAt)
+	if elapsed < compactionBurst || p.ctx.Err() != nil {
+		return context.Cause(p.ctx)
 	}
-	return p.ctx.Err()
+	if err := p.backupLock.Unlock(); err != nil {
+		p.cancel(err)
+	}
+	ctxtime.Sleep(p.ctx, min(elapsed, time.Second))
+	return p.resume()
+}
+
+// resume takes backupLock, or else ends the context and returns its cause.
+func (p *compactionPacer) resume() error {
+	if isLocked, err := p.backupLock.TryLock(); !isLocked {
+		p.cancel(cmp.Or(err, errBackupRunning))
+	}
+	p.resumedAt = time.Now()
+	return context.Cause(p.ctx)
 }
 
 // compactRounds replaces each segment of old rounds with archives, and rewrites the archives whose metadata is damaged.
@@ -113,7 +152,7 @@ func (s *Store) checkArchivedCopies(pacer *compactionPacer, source segment, span
 	for run := span.intersect(covered); !run.isEmpty(); run.First++ {
 		archived, err := s.segments.readArchivedRecord(span, run.First, wholeRecord)
 		if err == nil {
-			err = cmp.Or(s.checkLeaf(&archived.round.Header), pacer.pause())
+			err = cmp.Or(pacer.pause(), s.checkLeaf(&archived.round.Header))
 		}
 		if err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -343,5 +344,40 @@ func TestScrubPausesAddUpToFourDaysAtMost(t *testing.T) {
 	require.Equal(t, maxScrubPause, computeScrubPause(10<<30))
 	for _, totalBytes := range []int64{100 << 30, 20 << 40} {
 		require.InEpsilon(t, maxScrubPauseSum, computeScrubPause(totalBytes)*time.Duration(totalBytes/scrubBurstBytes), 0.001)
+	}
+}
+
+func TestCompactionChangesNoFileWhileABackupHoldsItsLock(t *testing.T) {
+	t.Parallel()
+	for name, isPassRunning := range map[string]bool{"before a pass": false, "during a pass": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newCompactableFixture(t)
+			listFiles := func() []string { return slices.Concat(f.findFiles("rounds/*"), f.findFiles("transcripts/0/*")) }
+			backupLock := flock.New(filepath.Join(f.directory, roundsDirectoryName), flock.SetFlag(os.O_RDONLY))
+			var listedPaths []string
+			if isPassRunning {
+				// The backup starts in a pause of the pass, as a blocked flock does.
+				ctx, cancel := context.WithCancelCause(t.Context())
+				defer cancel(nil)
+				pacer := &compactionPacer{ctx: ctx, cancel: cancel, backupLock: flock.New(backupLock.Path(), flock.SetFlag(os.O_RDONLY))}
+				require.NoError(t, backupLock.RLock())
+				listedPaths = listFiles()
+				require.ErrorIs(t, f.store.runCompactionSteps(pacer), errBackupRunning)
+			} else {
+				require.NoError(t, backupLock.RLock())
+				listedPaths = listFiles()
+				f.compactStore()
+			}
+			require.Equal(t, listedPaths, listFiles())
+
+			require.NoError(t, backupLock.Unlock())
+			f.compactStore()
+			require.Len(t, f.findFiles("rounds/*.archive"), 2)
+			f.requireFiles("transcripts/0/*", ".pack", "8.pack", "16", "17", "18", "19")
+			isLocked, err := backupLock.TryRLock()
+			require.NoError(t, errors.Join(err, backupLock.Close()))
+			require.True(t, isLocked)
+		})
 	}
 }
