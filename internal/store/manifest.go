@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -64,19 +65,25 @@ func (s *Store) loadManifest() error {
 			newest = stored
 		}
 	}
-	if newest == nil && !isDamaged {
-		newest, err := s.convertMarkerFiles()
-		s.manifest.current.Store(newest)
-		return err
-	}
+	var err error
 	if newest == nil {
-		newest = &manifest{}
-		if leading, isFound := s.findGapBefore(1, s.segments.getFirstIndex()); isFound {
-			newest.Gaps, newest.Format1Starts = []gap{leading}, []uint64{leading.Last + 1}
+		if newest, err = s.convertMarkerFiles(); isDamaged {
+			newest = s.rebuildManifest(newest.Format1Starts)
 		}
 	}
 	s.manifest.current.Store(newest)
-	return nil
+	return err
+}
+
+// rebuildManifest replaces a damaged manifest. markedStarts are the checkpoints of an earlier release. Their gaps may be filled
+// by now, but their records still know no earlier price.
+func (s *Store) rebuildManifest(markedStarts []uint64) *manifest {
+	rebuilt := &manifest{Format1Starts: markedStarts}
+	if leading, isFound := s.findGapBefore(1, s.segments.getFirstIndex()); isFound {
+		rebuilt.Gaps = []gap{leading}
+		rebuilt.Format1Starts = slices.Compact(slices.Sorted(slices.Values(append(markedStarts, leading.Last+1))))
+	}
+	return rebuilt
 }
 
 // updateManifest returns once the effect of change is durable in all copies. change must replace the slices that it edits.

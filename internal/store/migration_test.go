@@ -152,3 +152,19 @@ func TestDamagedRoundOfFormat1HidesOnlyEarlierRoundsThatALinkContradicts(t *test
 	require.NoError(t, err)
 	require.Equal(t, f.Tip.History, loaded.History)
 }
+
+func TestLastPriceBeforeAFormerCheckpointOutlastsDamageToBothManifests(t *testing.T) {
+	t.Parallel()
+	f := newReleaseFixture(t, "9cdf2d5", "checkpoint")
+	f.reopen()
+	require.NoError(t, f.store.Backfill(f.rounds[:3]))
+	f.closeStore()
+	for _, path := range f.findFiles("manifest.*") {
+		f.flipBit(path, f.getFileSize(path)-1)
+	}
+	for range 2 {
+		f.reopen()
+		f.requireLastPriced("T1-USD", 12, 2)
+		require.Empty(t, f.store.ListGaps())
+	}
+}
