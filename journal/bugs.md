@@ -630,3 +630,8 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [KN9](bugs/KN9-unproven-checkpoint-is-discarded.md) | A write discarded another process's checkpoint of the other branch | fixed | `TestSaveKeepsTheUnprovenCheckpointOfAnotherProcess` (`client`) |
 | [CL701](bugs/CL701-certificate-refusal-blocks-latest-price.md) | A refused request for late votes blocked TypeScript's latest price | fixed. No release had it | `sdk/typescript/test/transport.test.ts` |
 | [RV10, RV11](bugs/RV10-intermittent-typescript-tests.md) | Three TypeScript tests failed on a loaded machine | fixed | `client.test.ts`, `isolation.test.ts` (`sdk/typescript/test`) |
+| [KN4](bugs/KN4-backup-during-compaction.md) | A backup during compaction lacked rounds | fixed | `TestCompactionChangesNoFileWhileABackupHoldsItsLock` (`internal/store`) |
+| [OP605](bugs/OP605-restore-cannot-cross-a-gap.md) | `oracle restore` stored no round after a gap of the gateway | fixed | `TestRestoreStoresTheRoundsAfterAGapOfItsSource` (`internal/home/restore`) |
+| [OP610](bugs/OP610-lost-manifest-denies-last-price.md) | `never_priced` after damage to both manifest copies | fixed | `TestLastPriceBeforeAFormerCheckpointOutlastsDamageToBothManifests` (`internal/store`) |
+| [OP604](bugs/OP604-upgrade-check-reads-one-round.md) | The switch to format 2 halted after a passed check, or waited for a backfill (also OP606) | fixed | `TestRestoreChecksWhatTheSwitchToFormat2Needs` (`internal/home/restore`) |
+| [OP705](bugs/OP705-joint-failover-halts.md) | A joint failover to standbys halted the network | fixed | `TestStandbysThatTakeOverTogetherFindEachOther` (`internal/p2p`) |

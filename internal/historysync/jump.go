@@ -22,23 +22,24 @@ func (s *Syncer) Jump(ctx context.Context, source HTTPSource, number uint64) err
 	return s.jumpTo(ctx, source, number, false)
 }
 
-// JumpOverGap is Jump for a store with rounds, whose next round source lacks. The jump can be as short as two rounds.
+// JumpOverGap is Jump for a store whose next round source lacks. The jump can be as short as two rounds, and an empty store starts there.
 // Within one incarnation it needs no history proof either, because the rounds of an incarnation form one chain.
 func (s *Syncer) JumpOverGap(ctx context.Context, source HTTPSource, number uint64) error {
 	return s.jumpTo(ctx, source, number, true)
 }
 
 func (s *Syncer) jumpTo(ctx context.Context, source HTTPSource, number uint64, isOverGap bool) error {
-	tip, minRoundCount := s.store.LatestHeader(), uint64(verification.MinJumpRounds)
+	tip := s.store.LatestHeader()
+	targets := verification.NewJumpRange(tip.Height, s.root.Checkpoint.Header.Height, verification.MinJumpRounds)
 	if isOverGap {
-		minRoundCount = verification.MinFallbackRounds
+		targets = verification.NewFallbackRange(tip.Height, s.root.Checkpoint.Header.Height)
 	}
 	if trusted := &s.root.Checkpoint.Header; trusted.Round > tip.Round {
 		// The checkpoint's round is compared before any later one is stored.
 		number = min(number, trusted.Round)
 	}
 	target, err := fetchRound(ctx, source, Position{Round: number})
-	if err != nil || !verification.NewJumpRange(tip.Height, s.root.Checkpoint.Header.Height, minRoundCount).Contains(target) {
+	if err != nil || !targets.Contains(target) {
 		return err
 	}
 	if err := s.root.CheckAge(); err != nil {
@@ -48,13 +49,16 @@ func (s *Syncer) jumpTo(ctx context.Context, source HTTPSource, number uint64, i
 	if jump.Handovers, err = s.fetchHandoversUpTo(ctx, source, tip, &target.Header); err != nil {
 		return err
 	}
-	switch proof, err := source.GetHistoryProof(ctx, target.Header.HistorySize(), tip.HistorySize()); {
-	case err == nil:
-		jump.Proof = *proof
-	case isOverGap && IsAbsent(err) && target.Header.Incarnation == tip.Incarnation:
-		jump.IsUnproven = true
-	default:
-		return err
+	// Every round descends from the genesis header, which has no leaf.
+	if jump.IsUnproven = tip.Height == 0; !jump.IsUnproven {
+		switch proof, err := source.GetHistoryProof(ctx, target.Header.HistorySize(), tip.HistorySize()); {
+		case err == nil:
+			jump.Proof = *proof
+		case isOverGap && IsAbsent(err) && target.Header.Incarnation == tip.Incarnation:
+			jump.IsUnproven = true
+		default:
+			return err
+		}
 	}
 	if err := jump.VerifyRound(chain.StandardVerifier{}, tip, s.newCommitteeLoader(ctx, source)); err != nil {
 		return classifyVerificationError(err)

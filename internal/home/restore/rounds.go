@@ -1,13 +1,16 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/apiclient"
@@ -21,6 +24,12 @@ type restorer struct {
 	store   *store.Store
 	syncer  *historysync.Syncer
 	sources []historysync.HTTPSource
+}
+
+// incompleteSource lacks the successor of the newest stored round. nextRound is the result of getNextHeldRound.
+type incompleteSource struct {
+	historysync.HTTPSource
+	nextRound uint64
 }
 
 // FetchRounds repairs the stored rounds from urls, stores the verified rounds that follow them, and returns the
@@ -59,7 +68,7 @@ func FetchRounds(ctx context.Context, h *home.Home, urls []string, isExpiredTrus
 		err = errors.Join(err, fmt.Errorf("the newest stored round is %d, and checkpoint file %s has round %d: add a URL that has it",
 			latest.Round, h.CheckpointFile, trusted.Round))
 	}
-	err = errors.Join(err, rounds.CheckDroppedTail(), r.syncer.FetchPendingCommittee(ctx))
+	err = errors.Join(err, rounds.CheckDroppedTail(), r.syncer.FetchPendingCommittee(ctx), r.checkFormat1History(ctx))
 	return rounds.LatestHeader(), errors.Join(err, rounds.Close())
 }
 
@@ -72,8 +81,19 @@ func (r *restorer) closeConnections() {
 // fetchAllRounds repairs first, so that damage hides no fork, and again last, because a disk can accept writes that it cannot read back.
 func (r *restorer) fetchAllRounds(ctx context.Context) (failures error) {
 	initialHash, repairErr := r.store.LatestHeader().Hash(), r.repairRounds(ctx)
+	// A source that lacks the next round waits until the others, which may have that round, are exhausted.
+	var incomplete []incompleteSource
 	for _, source := range r.sources {
-		if err := r.fetchNewRounds(ctx, source); err != nil {
+		switch err := r.fetchNewRounds(ctx, source); {
+		case historysync.IsAbsent(err):
+			incomplete = append(incomplete, incompleteSource{source, getNextHeldRound(err)})
+		case err != nil:
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", source.Name(), err))
+		}
+	}
+	slices.SortStableFunc(incomplete, func(a, b incompleteSource) int { return cmp.Compare(a.nextRound, b.nextRound) })
+	for _, source := range incomplete {
+		if err := r.fetchRoundsAcrossGaps(ctx, source.HTTPSource); err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", source.Name(), err))
 		}
 	}
@@ -127,6 +147,54 @@ func (r *restorer) fetchNewRounds(ctx context.Context, source historysync.HTTPSo
 	catchUpErr := r.syncer.CatchUp(ctx, source, status.LatestRound)
 	if catchUpErr != nil && !errors.Is(catchUpErr, historysync.ErrDroppedBranch) {
 		return errors.Join(err, catchUpErr)
+	}
+	return nil
+}
+
+// fetchRoundsAcrossGaps is fetchNewRounds, but continues after each run of rounds that source lacks.
+func (r *restorer) fetchRoundsAcrossGaps(ctx context.Context, source historysync.HTTPSource) error {
+	status, err := source.FetchStatus(ctx, r.store.LatestHeader().NetworkID)
+	if err != nil {
+		return err
+	}
+	// An empty store starts only at its checkpoint, if it has one.
+	if err = r.fetchNewRounds(ctx, source); r.syncer.NeedsBootstrap() {
+		return err
+	}
+	for ; historysync.IsAbsent(err); err = r.syncer.CatchUp(ctx, source, status.LatestRound) {
+		tipHeight := r.store.LatestHeight()
+		// The round after the gap is no target if it lacks its own certificate. The backfill then fetches it.
+		for _, number := range []uint64{min(getNextHeldRound(err), status.LatestRound), status.LatestRound} {
+			if r.store.LatestHeight() != tipHeight {
+				break
+			}
+			if jumpErr := r.syncer.JumpOverGap(ctx, source, number); jumpErr != nil && number == status.LatestRound {
+				return errors.Join(err, jumpErr)
+			}
+		}
+		if r.store.LatestHeight() == tipHeight {
+			return err
+		}
+	}
+	return err
+}
+
+// getNextHeldRound returns the round at which a node's history continues after it has refused a read with err, or the
+// highest number if it names none.
+func getNextHeldRound(err error) uint64 {
+	if refusal, isRefusal := errors.AsType[*schema.Error](err); isRefusal && refusal.NextRound != 0 {
+		return refusal.NextRound
+	}
+	return math.MaxUint64
+}
+
+// checkFormat1History reads everything that the first round of format 2 needs from the store. After that round, it does nothing.
+func (r *restorer) checkFormat1History(ctx context.Context) error {
+	if r.store.LatestHeight() == 0 || r.store.LatestHeader().FormatVersion != chain.Format1 {
+		return nil
+	}
+	if _, err := r.store.LoadTip(ctx); err != nil {
+		return fmt.Errorf("this validator cannot sign the first round of format 2, so do not switch the protocol yet: %w", err)
 	}
 	return nil
 }

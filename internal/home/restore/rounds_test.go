@@ -263,3 +263,58 @@ func TestRestoreReadsBackTheRoundsThatItHasFetched(t *testing.T) {
 	require.NoError(t, restoreFrom(t, h, complete, startDamagingProxy(t, h, complete)))
 	requireStoredRounds(t, h, network, 1)
 }
+
+func TestRestoreStoresTheRoundsAfterAGapOfItsSource(t *testing.T) {
+	network := apitest.NewNetwork(4, 3, time.Now().Add(-time.Minute))
+	network.AddRounds(4)
+	snapshot := network.StartNode(t, apitest.NodeOptions{})
+	network.HandOver(1, chaintest.NewPairs(3))
+	network.AddRounds(2)
+	firstRound := network.Tip.Header.Round
+	older := network.StartNode(t, apitest.NodeOptions{})
+	network.AddRounds(6)
+	startFromCheckpoint := func(number uint64) *apitest.Node {
+		node := network.StartNode(t, apitest.NodeOptions{FirstRound: number})
+		node.Backfill(t)
+		return node
+	}
+	gateway, laterGateway := startFromCheckpoint(firstRound), startFromCheckpoint(firstRound+3)
+
+	t.Run("old store", func(t *testing.T) {
+		h := newHome(t, network)
+		require.NoError(t, restoreFrom(t, h, snapshot))
+		require.ErrorContains(t, restoreFrom(t, h, gateway), "stay missing")
+		useStore(t, h, func(rounds *store.Store) {
+			for number := firstRound; number <= network.Tip.Header.Round; number++ {
+				stored, err := rounds.Round(number)
+				require.NoError(t, err)
+				require.Equal(t, network.Rounds[number], stored)
+			}
+		})
+		require.NoError(t, restoreFrom(t, h, older))
+		requireStoredRounds(t, h, network, 1)
+	})
+	t.Run("empty store", func(t *testing.T) {
+		h := newHome(t, network)
+		require.NoError(t, restoreFrom(t, h, laterGateway, gateway))
+		requireStoredRounds(t, h, network, firstRound)
+	})
+	t.Run("a later URL has the gap's rounds", func(t *testing.T) {
+		h := newHome(t, network)
+		require.NoError(t, restoreFrom(t, h, gateway, older))
+		requireStoredRounds(t, h, network, 1)
+	})
+}
+
+func TestRestoreChecksWhatTheSwitchToFormat2Needs(t *testing.T) {
+	network := apitest.NewFormat1Network(4, 3, time.Now().Add(-time.Minute))
+	network.AddRounds(8)
+	h, complete := newHome(t, network), network.StartNode(t, apitest.NodeOptions{})
+	useStore(t, h, func(rounds *store.Store) {
+		require.NoError(t, rounds.PutCommittee(network.Tip.Committee))
+		require.NoError(t, rounds.StartAt(network.Rounds[6]))
+	})
+	require.ErrorContains(t, restoreFrom(t, h, network.StartNode(t, apitest.NodeOptions{FirstRound: 3})), "do not switch the protocol yet")
+	require.NoError(t, restoreFrom(t, h, complete))
+	requireStoredRounds(t, h, network, 1)
+}
