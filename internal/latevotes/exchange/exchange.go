@@ -9,14 +9,21 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/latevotes"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
-// futureRoundCount is the number of rounds after the newest stored one whose messages are kept.
-const futureRoundCount = 4
+const (
+	// futureRoundCount is the number of rounds after the newest stored one whose messages are kept.
+	futureRoundCount = 4
+	// A node asks its peers for requestRate rounds a second, which covers the shortest period. Its requests and answers
+	// then take half of the frames that a peer reads from it, so they delay no vote.
+	requestRate, requestBurst = 12, 24
+)
 
 // Options are all required.
 type Options struct {
@@ -37,6 +44,8 @@ type Exchange struct {
 	responders   sync.WaitGroup
 	ownSums      *latevotes.Cache
 	pairingMutex sync.Mutex
+	// requestLimiter admits the rounds for which peers are asked.
+	requestLimiter *rate.Limiter
 
 	mutex sync.Mutex
 	// Only the members of these committees are heard. The previous one signs a handover.
@@ -59,7 +68,7 @@ type round struct {
 
 // New returns an exchange without votes.
 func New(options Options) *Exchange {
-	e := &Exchange{options: options, ignoredBelow: map[chain.MemberKey]uint64{}}
+	e := &Exchange{options: options, ignoredBelow: map[chain.MemberKey]uint64{}, requestLimiter: rate.NewLimiter(requestRate, requestBurst)}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.ownSums = latevotes.NewCache(e.addLateVotes)
 	return e
@@ -192,7 +201,9 @@ func (e *Exchange) drawSources(request latevotes.Request) (sources []chain.Membe
 	if r == nil {
 		return nil
 	}
-	sources = slices.Collect(maps.Keys(r.forwarders))
+	if e.requestLimiter.Allow() {
+		sources = slices.Collect(maps.Keys(r.forwarders))
+	}
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	sources = sources[:min(len(sources), latevotes.SourceCount)]
 	if isAggregator := len(r.votes) > len(request.Committee.Members)/2; isAggregator || len(sources) == 0 {

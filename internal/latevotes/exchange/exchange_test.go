@@ -183,6 +183,26 @@ func TestSubscriberAsksTheForwardersBesideALiar(t *testing.T) {
 	require.Empty(t, f.listNonSigners(request, subscriber.FetchCertificate(request)))
 }
 
+func TestReadsOfManyRoundsCauseFewRequests(t *testing.T) {
+	f := newFixture(t, 4)
+	subscriber := f.addExchange(0)
+	var requests []latevotes.Request
+	for range 100 {
+		request := f.publishSettledRound()
+		certificate := wire.NewCertificate(&request.Certificate, request.Header.Hash())
+		subscriber.Receive(f.getKey(1), wire.NewCertificateMessage(request.Header.Height, certificate))
+		requests = append(requests, request)
+	}
+	requestCount, startedAt := 0, time.Now()
+	for _, request := range requests {
+		if subscriber.drawSources(request)[0] == f.getKey(1) {
+			requestCount++
+		}
+	}
+	require.GreaterOrEqual(t, requestCount, requestBurst)
+	require.LessOrEqual(t, float64(requestCount), requestBurst+requestRate*time.Since(startedAt).Seconds())
+}
+
 func TestDepartingMembersCompleteTheirHandover(t *testing.T) {
 	f := newFixture(t, 4)
 	e, next := f.addExchange(0), f.builder.NewCommittee(10, 4, f.builder.Tip.Committee.Pairs)
