@@ -48,6 +48,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO283](bugs/SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`) |
 | [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`) |
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. If that base is certified, the SDKs report a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`) |
+| [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | open | the expected failure `TestKnownLogThatAPowerLossDestroysKeepsItsMemberOut` (`internal/protocol/scenarios/recovery`) |
+| [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | open | the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
 
 ## Assumptions
 
@@ -635,3 +637,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP610](bugs/OP610-lost-manifest-denies-last-price.md) | `never_priced` after damage to both manifest copies | fixed | `TestLastPriceBeforeAFormerCheckpointOutlastsDamageToBothManifests` (`internal/store`) |
 | [OP604](bugs/OP604-upgrade-check-reads-one-round.md) | The switch to format 2 halted after a passed check, or waited for a backfill (also OP606) | fixed | `TestRestoreChecksWhatTheSwitchToFormat2Needs` (`internal/home/restore`) |
 | [OP705](bugs/OP705-joint-failover-halts.md) | A joint failover to standbys halted the network | fixed | `TestStandbysThatTakeOverTogetherFindEachOther` (`internal/p2p`) |
+| [RV3](bugs/RV3-forward-step-restores-the-fence.md) | A forward step of the clock could restore an old fence | fixed | `TestForwardStepAfterAnOldBackwardStepCallsNoRoundSkipped` (`internal/protocol/scenarios/recovery`) |
+| [CO604](bugs/CO604-ended-loss-returns.md) | A plain restart revived a loss of the log that had ended, and the quorum halted | fixed | `TestRestartAfterAnEndedLossOfTheLogKeepsTheQuorum` (`internal/protocol/scenarios/recovery`), `TestLossThatAnswersHaveEndedDoesNotReturnWithTheNextStart` (`internal/protocol/signing`) |
+| [CO700](bugs/CO700-late-vote-reads-delay-rounds.md) | Reads of late votes delayed prices | fixed | `TestReadsOfManyRoundsCauseFewRequests` (`internal/latevotes/exchange`) |

@@ -20,7 +20,7 @@ type handshake struct {
 	positions map[chain.MemberKey]position
 	// caughtUpAt is where this node was when it had reached the positions of a quorum.
 	caughtUpAt position
-	// originBeforeStep is the WallOrigin before the last step of the clock, or zero if the clock has returned there.
+	// originBeforeStep is the WallOrigin before the last forward step of the clock, or zero if the clock has returned there.
 	originBeforeStep time.Time
 }
 
@@ -53,17 +53,16 @@ func (r *Replica) observeClockStep(previousOrigin time.Time) {
 	}
 	switch origin := r.clock.WallOrigin; {
 	case origin.Sub(previousOrigin).Abs() <= tolerance:
+	// Even a step that ends near an earlier origin may follow a snapshot.
+	case origin.After(previousOrigin):
+		r.handshake.originBeforeStep = previousOrigin
+		r.fence.Save()
+		r.startFence()
+		r.signing.ObserveFenceStart()
+		r.requestFenceAnswers()
 	case origin.Sub(r.handshake.originBeforeStep).Abs() <= tolerance:
 		r.handshake.originBeforeStep = time.Time{}
 		r.fence.Restore()
-	default:
-		r.handshake.originBeforeStep = previousOrigin
-		r.fence.Save()
-		if origin.After(previousOrigin) {
-			r.startFence()
-			r.signing.ObserveFenceStart()
-			r.requestFenceAnswers()
-		}
 	}
 }
 

@@ -87,6 +87,14 @@ func (s *State) markLogLost() {
 	s.ObserveFenceStart()
 }
 
+// logEndOfLoss has the log forget a loss once this member may vote. The answers to a later process may not show that again.
+func (s *State) logEndOfLoss() {
+	if s.log.lostThrough != 0 && s.GetRefusal() == NoRefusal {
+		s.log.lostThrough = 0
+		s.log.writePromises()
+	}
+}
+
 // ObserveFenceStart must follow each further restart.Fence.Start. The clock that has dated a loss may have been behind.
 func (s *State) ObserveFenceStart() {
 	if s.isLossRecent {

@@ -157,6 +157,15 @@ func TestLossThatAVoteHasEndedDoesNotReturnWithTheNextStart(t *testing.T) {
 	require.Zero(t, findStart(f.disk).GetStart().GetLostThrough())
 }
 
+func TestLossThatAnswersHaveEndedDoesNotReturnWithTheNextStart(t *testing.T) {
+	f := startNode(0, nil, true).answerFence(1)
+	f.syncLog()
+	require.EqualValues(t, horizon, findStart(f.disk).GetStart().GetLostThrough(), "round 1 has been ticked")
+	f.storeRound(f.round)
+	f.syncLog()
+	require.Zero(t, findStart(f.disk).GetStart().GetLostThrough())
+}
+
 func TestRestartThatSupersedesTheCheckpointEndsItsRefusal(t *testing.T) {
 	for isSuperseded, expected := range map[bool]Refusal{false: RefusalCheckpoint, true: NoRefusal} {
 		checkpoint := Checkpoint{Height: 2, IsSupersededBy: func(uint64, chain.Hash) bool { return isSuperseded }}

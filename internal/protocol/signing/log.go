@@ -169,6 +169,7 @@ type Writes struct {
 
 // TakeWrites returns the writes since the last call.
 func (s *State) TakeWrites() Writes {
+	s.logEndOfLoss()
 	l := &s.log
 	writes := Writes{Preceding: l.preceding, Records: l.unwritten, IsReplacement: l.isReplaced}
 	// A signature in the step that moves the window may depend on the new tip.
