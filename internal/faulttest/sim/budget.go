@@ -39,7 +39,7 @@ func (s *simulation) isStoppedForever(id int) bool {
 func (f *Fault) findEnd(period time.Duration) (end time.Duration, isDisturbing bool) {
 	end = f.At + f.Duration
 	switch effect := f.Effect.(type) {
-	case Approve, Inject, SwapTwins:
+	case Approve, Inject, SwapTwins, Retention:
 		return 0, false
 	case AcceptDataLoss, Restore:
 		return f.At + restartDelay, true

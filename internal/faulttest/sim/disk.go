@@ -23,6 +23,8 @@ type disk struct {
 	knownHeaders map[chain.Hash]*publishedRound
 	// unsyncedCount records at the end of log do not survive a power loss.
 	unsyncedCount int
+	// prunedCount rounds at the start of rounds are unreadable. Their hashes and handovers stay.
+	prunedCount int
 }
 
 func (d *disk) getSyncedLog() []*wire.Record { return d.log[:len(d.log)-d.unsyncedCount] }
@@ -32,7 +34,7 @@ func (d *disk) dropUnsyncedRecords() { d.log, d.unsyncedCount = d.getSyncedLog()
 func (d *disk) LatestHeight() uint64 { return 2 * uint64(len(d.rounds)) }
 
 func (d *disk) RoundAtHeight(height uint64) (*chain.Round, error) {
-	if height == 0 || height%2 == 1 || height > d.LatestHeight() || d.rounds[height/2-1].Round == nil {
+	if height == 0 || height%2 == 1 || height > d.LatestHeight() || d.IsInGap(height) {
 		return nil, fmt.Errorf("no round is stored at height %d", height)
 	}
 	return d.rounds[height/2-1].Round, nil
@@ -49,7 +51,7 @@ func (d *disk) ListUncertifiedHeights() (heights []uint64) {
 }
 
 func (d *disk) Transcript(round uint64) (*chain.Transcript, error) {
-	for _, published := range d.rounds {
+	for _, published := range d.rounds[d.prunedCount:] {
 		if published.Transcript != nil && published.Round.Header.Round == round {
 			return published.Transcript, nil
 		}
@@ -74,7 +76,10 @@ func (d *disk) getLatestRound() uint64 {
 }
 
 func (d *disk) takeSnapshot() disk {
-	return disk{slices.Clone(d.committees), slices.Clone(d.rounds), slices.Clone(d.getSyncedLog()), d.isLogLost, d.knownHeaders, 0}
+	return disk{
+		committees: slices.Clone(d.committees), rounds: slices.Clone(d.rounds), log: slices.Clone(d.getSyncedLog()), isLogLost: d.isLogLost,
+		knownHeaders: d.knownHeaders, prunedCount: d.prunedCount,
+	}
 }
 
 // getLogStart returns the start record that counts, or nil.

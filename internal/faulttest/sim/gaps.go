@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -16,10 +17,31 @@ func isInGap(published replica.Published) bool { return published.Round == nil }
 
 // keepRounds truncates the rounds to count, and further to the start of a gap that count ends in.
 func (d *disk) keepRounds(count int) {
-	for count > 0 && isInGap(d.rounds[count-1]) {
+	for count > 0 && d.IsInGap(2*uint64(count)) {
 		count--
 	}
-	d.rounds = slices.Clip(d.rounds[:count])
+	d.rounds, d.prunedCount = slices.Clip(d.rounds[:count]), min(d.prunedCount, count)
+}
+
+// Retention makes the nodes prune all but their newest RoundCount certified rounds, for good. With a RoundCount of 1, a node
+// holds as much as after a start from a checkpoint.
+type Retention struct{ RoundCount int }
+
+func (r Retention) apply(_ *simulation, nodes []*node, _ time.Duration) {
+	for _, n := range nodes {
+		n.retainedCount = r.RoundCount
+	}
+}
+
+// pruneRounds leaves retainedCount certified rounds.
+func (d *disk) pruneRounds(retainedCount int) {
+	for index := len(d.rounds) - 1; index > d.prunedCount && retainedCount > 0; index-- {
+		if round := d.rounds[index].Round; round != nil && round.IsCertified() {
+			if retainedCount--; retainedCount == 0 {
+				d.prunedCount = index
+			}
+		}
+	}
 }
 
 // ListHandovers implements blocksync.Prover. Like the store, it keeps those of each jump.
@@ -43,17 +65,21 @@ func (d *disk) ListHandovers(committeeHash chain.Hash, limit int) (handovers []c
 
 // FirstHeight implements blocksync.Prover.
 func (d *disk) FirstHeight() uint64 {
-	return 2 * uint64(1+max(slices.IndexFunc(d.rounds, func(published replica.Published) bool { return !isInGap(published) }), 0))
+	height := uint64(2)
+	for d.IsInGap(height) {
+		height += 2
+	}
+	return height
 }
 
 // IsInGap implements blocksync.Prover.
 func (d *disk) IsInGap(height uint64) bool {
-	return height > 0 && height <= d.LatestHeight() && isInGap(d.rounds[height/2-1])
+	return height > 0 && height <= d.LatestHeight() && (height/2 <= uint64(d.prunedCount) || isInGap(d.rounds[height/2-1]))
 }
 
 // FindGapStart implements blocksync.Prover.
 func (d *disk) FindGapStart(height uint64) uint64 {
-	for height > 2 && isInGap(d.rounds[height/2-1]) && isInGap(d.rounds[height/2-2]) {
+	for d.IsInGap(height) && d.IsInGap(height-2) {
 		height -= 2
 	}
 	return height
@@ -125,6 +151,7 @@ func (s *simulation) storeRound(n *node, published replica.Published) {
 		s.scheduleBackfill(n)
 	}
 	n.disk.rounds = append(n.disk.rounds, published)
+	n.disk.pruneRounds(n.retainedCount)
 }
 
 // hideUnlinkedRounds precedes a jump to next without a proof. Like the store, the disk then reads no round that a restart may have dropped.
@@ -154,6 +181,10 @@ func (d *disk) copyMissingRounds(source *disk) {
 		offered, child := source.rounds[index].Round, d.rounds[index+1].Round
 		if isInGap(d.rounds[index]) && offered != nil && child != nil && child.Header.PreviousHash == offered.Header.Hash() {
 			d.rounds[index].Round = offered
+			// A pruned round supplies only its hash.
+			if index < source.prunedCount {
+				d.prunedCount = max(d.prunedCount, index+1)
+			}
 		}
 	}
 }

@@ -19,6 +19,9 @@ type SizeClass struct {
 // thresholds are easiest to hit exactly with few members.
 var SizeClasses = []SizeClass{{4, 4, 560_000}, {5, 7, 400_000}, {8, 13, 36_000}, {14, 40, 3_800}, {41, 119, 150}, {120, 120, 50}}
 
+// FirstRetentionSeed is the lowest seed in which nodes prune their rounds. The lower seeds keep the faults that tests name them for.
+const FirstRetentionSeed = 1 << 32
+
 // generator draws one Config.
 type generator struct {
 	*rand.Rand
@@ -72,6 +75,11 @@ func GenerateWithPeriod(seed uint64, memberCount int, period time.Duration) Conf
 	if len(g.faulty) == 0 && g.drawChance(0.4) {
 		for range drawOne(g, 1, 1, 2) {
 			g.config.Faults = append(g.config.Faults, g.drawTruncation()...)
+		}
+	}
+	if seed >= FirstRetentionSeed {
+		for _, id := range g.drawNodes(drawOne(g, 1+g.IntN(g.nodeCount), g.nodeCount)) {
+			g.config.Faults = append(g.config.Faults, Fault{Nodes: []int{id}, Effect: Retention{RoundCount: drawOne(g, 1, 1, 2, 4)}})
 		}
 	}
 	return g.config

@@ -43,9 +43,11 @@ type node struct {
 	driftPPM          int64
 
 	// links is indexed by the peer's index. routes and mesh are indexed by its id.
-	links           []link
-	routes          []*node
-	mesh            []bool
+	links  []link
+	routes []*node
+	mesh   []bool
+	// retainedCount is that of a Retention, or 0.
+	retainedCount   int
 	extraDelay      time.Duration
 	bandwidth       bandwidth
 	egress, ingress shaper

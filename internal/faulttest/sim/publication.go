@@ -18,7 +18,9 @@ func (s *simulation) checkPublication(n *node, published replica.Published) repl
 	isSuccessor := header.Height == n.disk.LatestHeight()+2 && (err != nil || parent.Header.Hash() == header.PreviousHash)
 	// Such a jump hides the stored rounds.
 	leavesIncarnation := published.Jump != nil && published.Jump.IsUnproven && err == nil && parent.Header.Incarnation < header.Incarnation
-	if !isSuccessor && !leavesIncarnation && (published.Jump == nil || err != nil || !s.isAncestor(&parent.Header, header)) {
+	leavesGenesis := published.Jump != nil && n.disk.LatestHeight() == 0
+	if !isSuccessor && !leavesIncarnation && !leavesGenesis &&
+		(published.Jump == nil || err != nil || !s.isAncestor(&parent.Header, header)) {
 		s.failf(InvariantOrder, "node %s stores height %d, which does not extend its height %d", n.name, header.Height,
 			n.disk.LatestHeight())
 	}
