@@ -9,6 +9,7 @@ the next round, round 1, the round of a handover, or the two rounds around a res
 |---|---|---|
 | A jump over more handovers than fit into a response | The round of the first handover that did not fit | A response can hold only handovers and one later header. The next request continues after them |
 | The start of an empty validator | Round 1 | A jump to the peer's oldest round |
+| The start at a checkpoint | That round or its child | After 3 s, a source's oldest round, through the handovers |
 | Leaving a dropped branch | The base and the first round of the restart | The peer answers that it lacks them. The node names its tip, and jumps to the peer's newest round, at any height |
 | Following a restart whose base the node has pruned | Round 1, under the keys of the genesis committee | A jump to the base |
 | `/v1/handovers` | The handover's round, unless it preceded every stored one | The store's copy of the header |
@@ -32,3 +33,17 @@ The stored rounds from its height on are then proven orphans. The round below th
 
 **A faulty member** can say that it lacks the restart, which counts toward a quorum like its claim to lack a round. It can repeat known handovers, which costs one request in 8 s.
 A source of restarts can omit one from its list, because no header names the incarnation of its parent. Four sources are therefore asked, and their verified headers are merged.
+
+## Checks
+
+The review's four reproductions of RV1 pass on real stores with a retention of an hour. From seed 2³² on, the simulator adds retentions of 1 to 4 rounds to its rollbacks, lost logs, handovers and faulty members.
+A retention of 1 round stands for a start from a checkpoint, but the simulator does not model the checkpoint file.
+
+## What remains
+
+These are listed as CO313. All need lost disks beyond the budget, or a short retention on every upstream.
+
+- A gateway jumps without a proof only within one incarnation. Across a restart it would hide its whole history, of which it may be the only holder, on the word of one upstream.
+- A gateway leaves a dropped branch only for a round of the committee that has restarted.
+- By reading: if a further restart drops the very round to which a validator has jumped across an incarnation, its hidden older rounds become orphans.
+- By reading: a crash between a truncation of all stored rounds and the jump leaves an empty store, which needs a checkpoint on a network that is over 14 days old.

@@ -27,6 +27,7 @@ The first six were tried or argued on a prototype.
 - **A relayed proof.** If only one of four old members reaches the witness, the other three are a quorum. So a member announces its proof, and they fetch it.
 - **No vote after a late proof.** The prototype only refused to enter.
 - **Freshness.** A node is recovered once the discovery has ended. Members of W/3 that have passed their fences end it at once, so an ordinary start costs nothing.
+- **No search on the protocol loop.** A lag proof can need a search of the stored rounds, so it is a job like a sync response. Otherwise 256 non-members could delay votes.
 - **The status** names the proven round in `wait_reason`.
 
 ## Cost

@@ -1,12 +1,15 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,6 +18,7 @@ import (
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const baseRound = 6
@@ -244,4 +248,27 @@ func TestGatewayLeavesADroppedBranchBesideAnUpstreamThatStartedAfterTheRestart(t
 	gateway.waitForRounds(1, baseRound)
 	gateway.waitForResponse("/v1/orphans/"+dropped.Rounds[20].Header.Hash().String(), http.StatusOK, "")
 	gateway.waitForResponse("/v1/restarts", http.StatusOK, restarted.Rounds[30].Header.Hash().String())
+}
+
+// The upstream has neither the restart nor any hash before its first round, as after the loss of every disk that held them.
+func TestKnownGatewayStaysOnABranchWhoseRestartEveryUpstreamHasLost(t *testing.T) {
+	t.Parallel()
+	dropped := newNetwork(20)
+	restarted := copyPrefix(dropped).AddRestart(30, true)
+	upstreamURL, replace := startReplaceableUpstream(t, dropped.StartNode(t, apitest.NodeOptions{}))
+	gateway := newGateway(t, dropped, upstreamURL).start()
+	gateway.waitForTip()
+
+	switchNetwork(dropped, restarted, gateway)
+	replace(restarted.StartNode(t, apitest.NodeOptions{FirstRound: 33}))
+	gateway.waitForResponse("/v1/status", http.StatusOK, `"wait_reason":"every reachable upstream has pruned the round`)
+	time.Sleep(gapTimeout + maxReconnectDelay)
+	var violation error
+	if _, body := gateway.get("/v1/status"); strings.Contains(body, `"latest_round":20,`) {
+		violation = errors.New("the gateway stays at the dropped round 20")
+	}
+	knownbug.ExpectFailure(t, "CO313", violation)
+	// It keeps its rounds, and raises no alarm.
+	gateway.waitForRounds(1, baseRound)
+	gateway.waitForResponse("/v1/forks", http.StatusOK, `"forks":[]`)
 }

@@ -4,11 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
+
+// checkpointRoundTimeout is how long a source with the checkpoint's round has to answer, before the store starts at a later one.
+const checkpointRoundTimeout = 3 * time.Second
 
 // NeedsBootstrap reports whether the store lacks the checkpoint's round as its first one, or the committees of its newest round.
 func (s *Syncer) NeedsBootstrap() bool {
@@ -21,6 +27,16 @@ func (s *Syncer) Bootstrap(ctx context.Context, source Source) error {
 		return s.storeCommittees(ctx, source, tip)
 	}
 	first, err := s.fetchFirstRound(ctx, source)
+	if errors.Is(err, trust.ErrPruned) || errors.Is(err, errPeerLacksData) {
+		s.checkpointMissedAt.CompareAndSwap(nil, new(time.Now()))
+		if time.Since(*s.checkpointMissedAt.Load()) >= checkpointRoundTimeout {
+			jumpErr := s.jumpFromCheckpoint(ctx, source)
+			if jumpErr == nil {
+				return nil
+			}
+			err = errors.Join(err, jumpErr)
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("round %d of the checkpoint: %w", s.root.Checkpoint.Header.Round, err)
 	}
@@ -40,6 +56,64 @@ func (s *Syncer) Bootstrap(ctx context.Context, source Source) error {
 	s.options.OnDelivery(source, 1)
 	defer s.workFound.Notify()
 	return classifyWriteError(s.store.StartAt(first))
+}
+
+// jumpFromCheckpoint starts the empty store at the oldest round of source, which the handovers from the checkpoint's committee lead to.
+func (s *Syncer) jumpFromCheckpoint(ctx context.Context, source Source) error {
+	target, err := source.FetchOldestRound(ctx)
+	if err == nil && !target.IsCertified() {
+		target, err = fetchRound(ctx, source, getNextPosition(&target.Header))
+	}
+	if err != nil {
+		return err
+	}
+	trusted := &s.root.Checkpoint.Header
+	if target.Header.Round <= trusted.Round || !verification.NewFallbackRange(0, 0).Contains(target) {
+		return fmt.Errorf("%w: the oldest round of the node is %d", trust.ErrUnavailable, target.Header.Round)
+	}
+	jump, predecessor := verification.Jump{Round: target, IsUnproven: true}, verification.FindPredecessor(trusted, &target.Header)
+	if jump.Handovers, err = s.fetchHandoversUpTo(ctx, source, predecessor, &target.Header); err != nil {
+		return err
+	}
+	if err := jump.VerifyRound(chain.StandardVerifier{}, predecessor, s.newCommitteeLoader(ctx, source)); err != nil {
+		return classifyVerificationError(err)
+	}
+	if err := errors.Join(s.root.CheckAge(), s.storeCommittees(ctx, source, &target.Header)); err != nil {
+		return err
+	}
+	if err := s.checkTermsSinceCheckpoint(ctx, source, append(slices.Clip(jump.Handovers), chain.NewCertifiedHeader(target))); err != nil {
+		return err
+	}
+
+	s.tipMutex.Lock()
+	defer s.tipMutex.Unlock()
+	if s.store.LatestHeight() > 0 {
+		return nil
+	}
+	s.options.OnDelivery(source, 1)
+	return s.StoreJump(&jump)
+}
+
+// checkTermsSinceCheckpoint is crossCheck for an empty store. It takes one verified header of origin for each term after the checkpoint.
+// If a source shows another handover of that term, the header must precede it, with a proof if origin serves proofs.
+func (s *Syncer) checkTermsSinceCheckpoint(ctx context.Context, origin Source, headers []chain.CertifiedHeader) error {
+	_, isProver := origin.(historyProver)
+	for _, page := range fetchHandoverPages(ctx, s.options.ListSources(), headers[0].CommitteeHash) {
+		for index := range headers {
+			header, shown := &headers[index], findLastHeader(page, headers[index].CommitteeHash)
+			committee, err := s.store.Committee(header.CommitteeHash)
+			switch {
+			case err != nil:
+				return err
+			case shown == nil || !shown.IsHandover() || shown.Hash() == header.Hash():
+			case shown.VerifyLink(header.NetworkID, committee, &shown.Certificate) != nil:
+			case !mayPrecedeHandover(header, shown),
+				isProver && proveAncestor(ctx, []Source{origin}, &shown.Header, &header.Header) != nil:
+				return fmt.Errorf("round %d: %w in round %d", header.Round, trust.ErrRetired, shown.Round)
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 // fetchFirstRound returns a round whose header or parent the checkpoint authenticates: its own, its successor if source starts there,

@@ -20,17 +20,15 @@ const maxAnswerHandovers = 4
 func (s HTTPSource) FetchSyncResponse(
 	ctx context.Context, request blocksync.GatewayRequest, latestRound uint64,
 ) (*wire.SyncResponse, error) {
-	latest, err := fetchRound(ctx, s, Position{Round: latestRound})
+	tip := request.Tip
+	latest, err := s.fetchTarget(ctx, tip, latestRound)
 	if err != nil {
 		return nil, err
 	}
-	tip := request.Tip
 	if latest.Header.CommitteeHash != request.CommitteeHash {
 		return s.fetchSuccession(ctx, request.CommitteeHash, latest)
 	}
-	// A store never fetches the rounds before its first, so an empty one takes round 1 if the gateway has it.
-	isNear := tip.Height == 0 || latest.Header.Height < tip.Height+2*verification.MinJumpRounds
-	if isNear && request.CommitteeHash == tip.NextCommitteeHash {
+	if request.CommitteeHash == tip.NextCommitteeHash && latest.Header.Height < tip.Height+2*verification.MinJumpRounds {
 		rounds, err := s.FetchRounds(ctx, getNextPosition(tip), verification.MinJumpRounds)
 		if err == nil && rounds[0].Header.CheckParent(tip) == nil {
 			return s.encodeRounds(ctx, takeFirstTerm(rounds))
@@ -53,6 +51,17 @@ func (s HTTPSource) FetchSyncResponse(
 	}
 	response.IsUnprovenJump = len(response.JumpProof) == 0
 	return response, nil
+}
+
+// fetchTarget returns latestRound, but for an empty store the oldest certified one: a store never fetches the rounds before its first.
+func (s HTTPSource) fetchTarget(ctx context.Context, tip *chain.Header, latestRound uint64) (*chain.Round, error) {
+	if tip.Height == 0 {
+		oldest, err := s.FetchOldestRound(ctx)
+		if err != nil || oldest.Header.Height == firstHeight || verification.NewFallbackRange(0, 0).Contains(oldest) {
+			return oldest, err
+		}
+	}
+	return fetchRound(ctx, s, Position{Round: latestRound})
 }
 
 // fetchSuccession returns the first handovers from the committee with committeeHash toward latest, and one later header.

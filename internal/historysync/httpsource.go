@@ -47,6 +47,15 @@ func (s HTTPSource) FetchRoundsUpTo(ctx context.Context, last Position, limit in
 	return page, nil
 }
 
+// FetchOldestRound implements Source.
+func (s HTTPSource) FetchOldestRound(ctx context.Context) (*chain.Round, error) {
+	round, err := fetchRound(ctx, s, Position{Round: 1})
+	if refusal, isRefusal := errors.AsType[*schema.Error](err); isRefusal && refusal.Code == schema.CodePruned {
+		return fetchRound(ctx, s, Position{Round: refusal.NextRound})
+	}
+	return round, err
+}
+
 // skipRefusedRounds returns the next round to request after err for round from. It exceeds lastRound if no request can help.
 func skipRefusedRounds(err error, from, lastRound uint64) uint64 {
 	refusal, _ := errors.AsType[*schema.Error](err)

@@ -129,6 +129,20 @@ func (p *PeerSource) FetchRoundsUpTo(ctx context.Context, last Position, limit i
 	return decodeRounds(response, last.Height+2-2*uint64(len(response.GetRounds())))
 }
 
+// FetchOldestRound implements Source.
+func (p *PeerSource) FetchOldestRound(ctx context.Context) (*chain.Round, error) {
+	query := &wire.SyncRequest_OldestRound{OldestRound: true}
+	response, err := p.sendRequest(ctx, firstHeight, &wire.SyncRequest{IsProbe: true, Query: query})
+	if err != nil {
+		return nil, err
+	}
+	if len(response.GetRounds()) == 0 {
+		return nil, errPeerLacksData
+	}
+	round, err := chain.DecodeRound(response.GetRounds()[0].GetRound())
+	return round, trust.MarkUnverifiable(err)
+}
+
 func decodeRounds(response *wire.SyncResponse, firstHeight uint64) ([]*chain.Round, error) {
 	if len(response.GetRounds()) == 0 {
 		return nil, errPeerLacksData

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/store"
@@ -56,8 +55,8 @@ func (s *Syncer) fetchRestartRound(ctx context.Context, source Source, tip *chai
 		return nil, err
 	}
 	round, err := fetchRound(ctx, source, getPosition(&restart.Header))
-	if refusal, isRefusal := errors.AsType[*schema.Error](err); isRefusal && refusal.Code == schema.CodePruned {
-		return s.fetchOldestRound(ctx, source, refusal.NextRound, &restart.Header)
+	if errors.Is(err, trust.ErrPruned) {
+		return s.fetchOldestRound(ctx, source, &restart.Header)
 	}
 	if err == nil && round.Header.Hash() != restart.Hash() {
 		return nil, trust.NewUnverifiableError("round %d differs from its header in the list of restarts", restart.Round)
@@ -65,9 +64,9 @@ func (s *Syncer) fetchRestartRound(ctx context.Context, source Source, tip *chai
 	return round, err
 }
 
-// fetchOldestRound returns round number of source in the stead of first, which source has pruned. The same committee must have signed it.
-func (s *Syncer) fetchOldestRound(ctx context.Context, source Source, number uint64, first *chain.Header) (*chain.Round, error) {
-	round, err := fetchRound(ctx, source, Position{Round: number})
+// fetchOldestRound returns the oldest round of source instead of first, which source has pruned. The same committee must have signed it.
+func (s *Syncer) fetchOldestRound(ctx context.Context, source Source, first *chain.Header) (*chain.Round, error) {
+	round, err := source.FetchOldestRound(ctx)
 	if err != nil {
 		return nil, err
 	}

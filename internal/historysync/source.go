@@ -32,6 +32,8 @@ type Source interface {
 	FetchRounds(ctx context.Context, first Position, limit int) ([]*chain.Round, error)
 	// FetchRoundsUpTo returns, in ascending order, 1 to limit rounds that end with last, whose Round is exact.
 	FetchRoundsUpTo(ctx context.Context, last Position, limit int) ([]*chain.Round, error)
+	// FetchOldestRound returns the first round that the node has not pruned.
+	FetchOldestRound(ctx context.Context) (*chain.Round, error)
 	// FetchCommittee returns the document with hash, which it has compared.
 	FetchCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error)
 	// FetchHandovers returns up to limit consecutive handovers, from the one that ends the given committee's term.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
@@ -44,6 +46,8 @@ type Syncer struct {
 	workFound wakeup.Signal
 
 	shownHandovers handoverCache
+	// checkpointMissedAt is when a source first lacked the round of the checkpoint, or nil.
+	checkpointMissedAt atomic.Pointer[time.Time]
 
 	roundRanking, leafRanking, handoverRanking, committeeRanking Ranking[Source]
 }

@@ -18,8 +18,12 @@ import (
 // All members start from round 3, or without a round. Only a gateway has the later rounds, and perhaps not the next one.
 func TestMembersOnOldDisksFetchTheRoundsOfTheirGateway(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ handoverCount, firstRound int }{
-		"every round": {0, 0}, "a gap": {0, 10}, "handovers": {6, 0}, "handovers in a gap": {6, 50},
+	for name, test := range map[string]struct {
+		handoverCount, firstRound int
+		isEmpty                   bool
+	}{
+		"every round": {0, 0, false}, "a gap": {0, 10, false}, "handovers": {6, 0, false}, "handovers in a gap": {6, 50, false},
+		"empty members": {2, 0, true}, "empty members and a checkpoint": {2, 50, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -35,12 +39,16 @@ func TestMembersOnOldDisksFetchTheRoundsOfTheirGateway(t *testing.T) {
 
 			var members []*fixture
 			for id := range 4 {
-				members = append(members, newStoredMember(t, network.Builder, id, oldRounds))
+				if test.isEmpty {
+					members = append(members, newMemberFixture(t, network.Builder, id))
+				} else {
+					members = append(members, newStoredMember(t, network.Builder, id, oldRounds))
+				}
 				members[id].home.Config.Peer.Gateways = []string{gateway.URL}
 			}
 			runMembers(t, members, members...)
 			members[0].waitForNewRound(4)
-			for _, number := range []uint64{3, 55, 60} {
+			for _, number := range []uint64{max(uint64(test.firstRound), 1), 55, 60} {
 				members[0].requireRounds([]*chain.Round{network.Rounds[number]})
 			}
 		})

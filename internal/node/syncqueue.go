@@ -23,7 +23,8 @@ type syncQueue struct {
 
 func newSyncQueue() *syncQueue { return &syncQueue{ready: wakeup.New()} }
 
-// putJob replaces a waiting job of the same peer, but not a member's catch-up with its backfill. It returns false if job is dropped.
+// putJob replaces a waiting job of the same peer, but not a member's catch-up with its backfill, nor either with a lag proof.
+// It returns false if job is dropped.
 func (q *syncQueue) putJob(job blocksync.Job) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -33,7 +34,8 @@ func (q *syncQueue) putJob(job blocksync.Job) bool {
 	}
 	isReplaced := func(waiting blocksync.Job) bool {
 		isSameTask := waiting.Message.GetSyncRequest().GetIsRepair() == job.Message.GetSyncRequest().GetIsRepair()
-		return waiting.Peer == job.Peer && (isSameTask || !job.IsInMesh)
+		isSameBody := (waiting.Message.GetSyncRequest() == nil) == (job.Message.GetSyncRequest() == nil)
+		return waiting.Peer == job.Peer && isSameBody && (isSameTask || !job.IsInMesh)
 	}
 	switch index := slices.IndexFunc(*jobs, isReplaced); {
 	case index >= 0:

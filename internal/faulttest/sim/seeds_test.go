@@ -61,6 +61,13 @@ func TestFixedSeedsWithOverlappingRounds(t *testing.T) {
 	}
 }
 
+func TestFixedSeedsWithRetentions(t *testing.T) {
+	totals := runSweep(t, Sweep{FirstSeed: FirstRetentionSeed, SeedCount: 400})
+	for _, name := range []string{"jumps", "truncations", "restarts", "rounds with a handover"} {
+		require.Greater(t, totals[name], 20, name)
+	}
+}
+
 func TestFixedSeedsWithLargerCommittees(t *testing.T) {
 	runSweep(t, Sweep{SeedCount: 8, MemberCount: 31})
 }

@@ -45,6 +45,10 @@ func getJumpRange(request *wire.Message, latestHeight uint64) (_ verification.Ju
 // that cannot be read. It is safe for concurrent use if history is.
 func Answer(history History, request *wire.Message, targetSize int) *wire.Message {
 	latestHeight := history.LatestHeight()
+	if committeeHash := request.GetLagProofRequest(); committeeHash != nil {
+		proof := buildLagProof(history, parseHash(committeeHash))
+		return &wire.Message{Height: latestHeight + 1, Body: &wire.Message_LagProof{LagProof: proof}}
+	}
 	response := buildResponse(history, request, latestHeight, targetSize)
 	response.IsRepair, response.RequestId = request.GetSyncRequest().GetIsRepair(), request.GetSyncRequest().GetRequestId()
 	return &wire.Message{Height: latestHeight + 1, Body: &wire.Message_SyncResponse{SyncResponse: response}}

@@ -36,6 +36,8 @@ func (b *responseBuilder) answerQuery(archive Archive, request *wire.Message) {
 	switch query := request.GetSyncRequest().GetQuery().(type) {
 	case *wire.SyncRequest_LastRoundCount:
 		b.addLastRounds(request.GetHeight(), getRoundLimit(request))
+	case *wire.SyncRequest_OldestRound:
+		b.addLastRounds(archive.FirstHeight(), 1)
 	case *wire.SyncRequest_LeafCount:
 		count := min(int(query.LeafCount), chain.MaxWindowLeaves, b.targetSize/len(chain.Hash{}))
 		if window, err := archive.ReadHistoryWindow(max(request.GetHeight()/2, 1)-1, max(count, 1)); err == nil {

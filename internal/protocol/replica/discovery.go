@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
@@ -12,8 +14,12 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// discoveryInterval spaces the requests to one peer or gateway.
-const discoveryInterval = time.Second
+const (
+	// discoveryInterval spaces the requests to one peer or gateway.
+	discoveryInterval = time.Second
+	// maxLagProofRequestSize bounds a request, which is retained until its job has run.
+	maxLagProofRequestSize = 128
+)
 
 // discovery is the search of a fenced member for rounds that an old disk lacks, at nodes that may have no other use for it.
 type discovery struct {
@@ -83,31 +89,17 @@ func (r *Replica) requestLagProofs() {
 	}
 }
 
-// answerLagProofRequest reads the store only once the scheduler has released the answer, which bounds that work for all peers together.
-func (r *Replica) answerLagProofRequest(p *peers.Peer, committeeHash []byte) {
-	if len(committeeHash) != len(chain.Hash{}) {
+// answerLagProofRequest passes an own proof on, since this member may be the only one that has reached the holder.
+func (r *Replica) answerLagProofRequest(p *peers.Peer, request *wire.Message) {
+	switch committeeHash := request.GetLagProofRequest(); {
+	case len(committeeHash) != len(chain.Hash{}) || proto.Size(request) > maxLagProofRequestSize:
 		r.reportDrop(wire.DropMalformed)
-		return
-	}
-	if !r.peers.Admit(p, peers.ReplyLagProof) {
-		return
-	}
-	r.peers.Schedule(p, peers.Transfer{Kind: peers.TransferLagProof, Send: func() {
-		if proof := r.findLagProof(chain.Hash(committeeHash)); proof != nil {
-			r.peers.Send(p, &wire.Message{Height: r.current.number, Body: &wire.Message_LagProof{LagProof: proof}})
-		}
-	}})
-}
-
-// findLagProof returns nil at genesis. A member passes its own proof on, since it may be the only one that has reached the holder.
-func (r *Replica) findLagProof(committeeHash chain.Hash) *wire.SyncResponse {
-	switch {
-	case r.isLagProven() && committeeHash == r.tip.Committee.Hash():
-		return r.discovery.proof.Message
-	case r.tipRound == nil:
-		return nil
+	case !r.peers.Admit(p, peers.ReplyLagProof):
+	case r.isLagProven() && chain.Hash(committeeHash) == r.tip.Committee.Hash():
+		proof := &wire.Message{Height: r.current.number, Body: &wire.Message_LagProof{LagProof: r.discovery.proof.Message}}
+		r.peers.ScheduleMessage(p, peers.Transfer{Kind: peers.TransferLagProof}, proof)
 	default:
-		return blocksync.BuildLagProof(r.config.History, r.tipRound, committeeHash)
+		r.syncServer.EnqueueLagProof(r.members, p, request)
 	}
 }
 

@@ -65,7 +65,7 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 	case *wire.Message_IncarnationProof:
 		r.receiveIncarnationProof(p, body.IncarnationProof)
 	case *wire.Message_LagProofRequest:
-		r.answerLagProofRequest(p, body.LagProofRequest)
+		r.answerLagProofRequest(p, message)
 	case *wire.Message_LagProof:
 		r.receiveLagProof(p, body.LagProof)
 	case *wire.Message_BaseCertificateRequest:

@@ -1385,6 +1385,7 @@ type SyncRequest struct {
 	//	*SyncRequest_CommitteeHash
 	//	*SyncRequest_HandoverOf
 	//	*SyncRequest_RestartsAfter
+	//	*SyncRequest_OldestRound
 	Query isSyncRequest_Query `protobuf_oneof:"query"`
 	// The requester accepts a jump from its tip to a round between these heights, instead of the next rounds.
 	MinJumpHeight uint64 `protobuf:"varint,11,opt,name=min_jump_height,json=minJumpHeight,proto3" json:"min_jump_height,omitempty"`
@@ -1509,6 +1510,15 @@ func (x *SyncRequest) GetRestartsAfter() uint64 {
 	return 0
 }
 
+func (x *SyncRequest) GetOldestRound() bool {
+	if x != nil {
+		if x, ok := x.Query.(*SyncRequest_OldestRound); ok {
+			return x.OldestRound
+		}
+	}
+	return false
+}
+
 func (x *SyncRequest) GetMinJumpHeight() uint64 {
 	if x != nil {
 		return x.MinJumpHeight
@@ -1573,6 +1583,11 @@ type SyncRequest_RestartsAfter struct {
 	RestartsAfter uint64 `protobuf:"varint,8,opt,name=restarts_after,json=restartsAfter,proto3,oneof"`
 }
 
+type SyncRequest_OldestRound struct {
+	// The oldest stored round.
+	OldestRound bool `protobuf:"varint,21,opt,name=oldest_round,json=oldestRound,proto3,oneof"`
+}
+
 func (*SyncRequest_LastRoundCount) isSyncRequest_Query() {}
 
 func (*SyncRequest_LeafCount) isSyncRequest_Query() {}
@@ -1582,6 +1597,8 @@ func (*SyncRequest_CommitteeHash) isSyncRequest_Query() {}
 func (*SyncRequest_HandoverOf) isSyncRequest_Query() {}
 
 func (*SyncRequest_RestartsAfter) isSyncRequest_Query() {}
+
+func (*SyncRequest_OldestRound) isSyncRequest_Query() {}
 
 type SyncResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2905,7 +2922,7 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"block_hash\x18\x03 \x01(\fR\tblockHash\x12\x18\n" +
 	"\asigners\x18\x04 \x01(\fR\asigners\x12\x16\n" +
-	"\x06shares\x18\x05 \x01(\fR\x06shares\"\x96\x04\n" +
+	"\x06shares\x18\x05 \x01(\fR\x06shares\"\xbb\x04\n" +
 	"\vSyncRequest\x12)\n" +
 	"\x10with_transcripts\x18\x01 \x01(\bR\x0fwithTranscripts\x12\x1b\n" +
 	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12\x1d\n" +
@@ -2918,7 +2935,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x0ecommittee_hash\x18\x06 \x01(\fH\x00R\rcommitteeHash\x12!\n" +
 	"\vhandover_of\x18\a \x01(\fH\x00R\n" +
 	"handoverOf\x12'\n" +
-	"\x0erestarts_after\x18\b \x01(\x04H\x00R\rrestartsAfter\x12&\n" +
+	"\x0erestarts_after\x18\b \x01(\x04H\x00R\rrestartsAfter\x12#\n" +
+	"\foldest_round\x18\x15 \x01(\bH\x00R\voldestRound\x12&\n" +
 	"\x0fmin_jump_height\x18\v \x01(\x04R\rminJumpHeight\x12&\n" +
 	"\x0fmax_jump_height\x18\t \x01(\x04R\rmaxJumpHeight\x12.\n" +
 	"\x13next_committee_hash\x18\n" +
@@ -3167,6 +3185,7 @@ func file_wire_proto_init() {
 		(*SyncRequest_CommitteeHash)(nil),
 		(*SyncRequest_HandoverOf)(nil),
 		(*SyncRequest_RestartsAfter)(nil),
+		(*SyncRequest_OldestRound)(nil),
 	}
 	file_wire_proto_msgTypes[14].OneofWrappers = []any{
 		(*RestartMessage_Entry)(nil),

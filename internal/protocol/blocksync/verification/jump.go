@@ -37,11 +37,18 @@ func (j *Jump) GetFirstHeader() *chain.Header {
 	return &j.Round.Header
 }
 
-// findPredecessor returns the header that first must be able to descend from. That is the tip, unless first follows a restart that
-// may have dropped the tip. Then only the tip's committee is known, and first can have any height.
+// findPredecessor is FindPredecessor for a tip that may follow a restart itself.
 func (c Chain) findPredecessor(first *chain.Header) *chain.Header {
-	tip := c.Tip.Header
-	if first.Incarnation <= c.Tip.Incarnation || !first.Supersedes(tip) {
+	if first.Incarnation <= c.Tip.Incarnation {
+		return c.Tip.Header
+	}
+	return FindPredecessor(c.Tip.Header, first)
+}
+
+// FindPredecessor returns the header that first must be able to descend from. That is tip, unless first follows a restart that
+// may have dropped tip. Then only the committee after tip is known, and first can have any height.
+func FindPredecessor(tip, first *chain.Header) *chain.Header {
+	if !first.Supersedes(tip) {
 		return tip
 	}
 	return &chain.Header{NetworkID: tip.NetworkID, NextCommitteeHash: tip.NextCommitteeHash}
