@@ -110,3 +110,27 @@ func TestDepartingMemberRetiresOnceTheMembersHoldItsCertificate(t *testing.T) {
 		require.True(t, node.rounds[3].IsCertified())
 	}
 }
+
+// Member 0 serves round 2 and loses its disk, and member 6 stays down. So the endorsement needs member 4, which jumps over the base.
+func TestMemberEndorsesABaseThatItHasJumpedOver(t *testing.T) {
+	config := newLANConfig(7)
+	config.MinJumpRounds, config.Rounds, config.Liveness = 4, 20, sim.LivenessNone
+	const crashAt, returnAt = 2*period + time.Second, 14*period + period/2
+	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
+		return p.From == 0 && p.Message.GetHeight() >= 4 && p.Class != sim.ClassReveal && p.SentAt < crashAt
+	})
+	config.Faults = []sim.Fault{
+		{Nodes: []int{6}, At: 3 * period / 2, Effect: sim.Crash{}},
+		{Nodes: []int{5}, At: 3 * period / 2, Duration: period, Effect: sim.Crash{}},
+		{Nodes: []int{0}, At: 2*period + 8*linkDelay, Duration: period / 2, Effect: sim.Crash{Disk: sim.DiskWiped}},
+		{Nodes: []int{4}, At: 2*period + 8*linkDelay, Duration: returnAt - 2*period, Effect: sim.Crash{}},
+		{Nodes: []int{0}, At: 3 * period, Effect: sim.AcceptDataLoss{}},
+	}
+	result := runScenario(t, config)
+	base := result.FindRound(2)
+	require.Less(t, base.StoredAt[0], crashAt)
+	require.Equal(t, 1, result.JumpCount)
+	for id := 1; id <= 5; id++ {
+		require.Greater(t, base.StoredAt[id], returnAt, "node %d", id)
+	}
+}
