@@ -8,6 +8,6 @@
 
 **Cause.** The relayer saw the oracle only through the SDK, which refuses the rounds of a committee that its checkpoint has retired.
 
-**Fix.** [The auditor](../contracts-version-2.md#the-auditor) reads each endpoint directly, and also takes the evidence of `/v1/forks`.
+**Fix.** [The auditor](../contracts-version-2.md#the-auditor) reads each endpoint directly, and also takes the evidence of `/v1/forks`. Its first version crashed at that answer, which a rerun of the script showed in 4 of 6 runs, and which `TestEvidenceIsTakenFromAnEndpointWithTheForkAlarm` now covers.
 
 **Cost.** About two requests per endpoint for each accepted header.

@@ -1,6 +1,7 @@
 package relayer_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/evm"
 	"github.com/pico-markets/oracle/internal/api/apitest"
@@ -66,6 +68,33 @@ func TestRollbackAcrossAHandoverStopsTheVerifier(t *testing.T) {
 			f.network.AddRounds(2)
 		}).requireForkProven()
 	})
+}
+
+func TestEvidenceIsTakenFromAnEndpointWithTheForkAlarm(t *testing.T) {
+	f := newFixture(t)
+	branch := f.branchChain()
+	handover := f.network.HandOver(10, f.network.Tip.Committee.Pairs)
+	f.publishRound(time.Second, "100")
+	branch.Restart(20)
+	conflicting, _ := branch.Extend(chaintest.Options{})
+	var hasAlarm atomic.Bool
+	f.oracle = f.network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.URL.Path == "/v1/forks":
+				fork := schema.Fork{Stored: chain.NewCertifiedHeader(handover), Conflicting: chain.NewCertifiedHeader(conflicting)}
+				_ = json.NewEncoder(writer).Encode(schema.ForkList{Forks: []schema.Fork{fork}})
+			case request.URL.Path == "/v1/rounds/latest" && hasAlarm.Load():
+				http.Error(writer, `{"error": {"code": "fork", "message": "the chain has forked"}}`, http.StatusServiceUnavailable)
+			default:
+				next.ServeHTTP(writer, request)
+			}
+		})
+	}})
+	r := f.newRelayer()
+	require.Equal(t, []string{"handover", "update"}, r.settle())
+	hasAlarm.Store(true)
+	r.requireForkProven()
 }
 
 func TestForkIsProvenAfterTheOtherBranchHasChanged(t *testing.T) {

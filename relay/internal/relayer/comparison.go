@@ -57,9 +57,10 @@ func (c *comparison) compareAll(ctx context.Context) {
 	defer func(start time.Time) { c.duration = time.Since(start) }(time.Now())
 	answer, err := c.endpoint.GetLatestRound(ctx, false)
 	if apiclient.GetErrorCode(err) == schema.CodeFork {
-		err = c.addForkClaims(ctx)
+		c.err = c.addForkClaims(ctx)
+		return
 	}
-	if c.err = err; err != nil || answer == nil {
+	if c.err = err; err != nil {
 		return
 	}
 	c.latest = new(chain.NewCertifiedHeader(answer.Round))

@@ -78,8 +78,7 @@ func (p *planner) listCandidates(ctx context.Context, v *view, roundTime int64) 
 		c := candidate{pair: pair, group: int(pairIDs[index]) / pairsPerGroup, storedTime: storedPrices[index].Time.Int64(),
 			quote: p.Policy.convertResult(result)}
 		p.metrics.priceTime.WithLabelValues(pair).Set(float64(c.storedTime))
-		// From version 2 on, the verifier's newest round also replaces the results of its own second.
-		if roundTime < c.storedTime || roundTime == c.storedTime && (p.settings.Version == 1 || v.header.Round < v.state.Round) {
+		if !p.isNewer(v, roundTime, c.quote, storedPrices[index]) {
 			continue
 		}
 		age := time.Duration(roundTime-c.storedTime) * time.Second
@@ -95,6 +94,16 @@ func (p *planner) listCandidates(ctx context.Context, v *view, roundTime int64) 
 		}
 	}
 	return candidates, nil
+}
+
+// isNewer reports whether the latest round, of roundTime, would replace stored.
+func (p *planner) isNewer(v *view, roundTime int64, latest quote, stored contract.StoredPrice) bool {
+	if roundTime != stored.Time.Int64() {
+		return roundTime > stored.Time.Int64()
+	}
+	// From version 2 on, the verifier's newest round also replaces the results of its own second.
+	return p.settings.Version > 1 &&
+		(v.header.Round > v.state.Round || v.header.Round == v.state.Round && latest.estimate.Cmp(stored.Estimate) != 0)
 }
 
 func (p *planner) readStoredPrices(ctx context.Context, v *view) (pairIDs []uint16, prices []contract.StoredPrice, err error) {
