@@ -95,6 +95,7 @@ Each file records one design decision: the problem, every option with its number
 - [Verifying prices on the EVM](contracts.md)
 - [Certificates with the late votes](late-votes.md)
 - [The relayer](relayer.md)
+- [Version 2 of the verifier, and its relayer](contracts-version-2.md)
 
 ## Operators
 
@@ -155,6 +156,7 @@ Each file records one design decision: the problem, every option with its number
 ## Tests that were replaced or loosened
 
 - [Tests changed for the closure](replaced-tests-closure.md)
+- [Replaced tests of the contracts and the relayer](replaced-tests-contracts.md)
 - [Replaced tests: Go SDK](replaced-tests-go-sdk.md)
 - [Replaced tests: history sync](replaced-tests-history-sync.md)
 - [Replaced tests of the lab, the check and the example engine](replaced-tests-lab.md)

@@ -641,3 +641,36 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [RV3](bugs/RV3-forward-step-restores-the-fence.md) | A forward step of the clock could restore an old fence | fixed | `TestForwardStepAfterAnOldBackwardStepCallsNoRoundSkipped` (`internal/protocol/scenarios/recovery`) |
 | [CO604](bugs/CO604-ended-loss-returns.md) | A plain restart revived a loss of the log that had ended, and the quorum halted | fixed | `TestRestartAfterAnEndedLossOfTheLogKeepsTheQuorum` (`internal/protocol/scenarios/recovery`), `TestLossThatAnswersHaveEndedDoesNotReturnWithTheNextStart` (`internal/protocol/signing`) |
 | [CO700](bugs/CO700-late-vote-reads-delay-rounds.md) | Reads of late votes delayed prices | fixed | `TestReadsOfManyRoundsCauseFewRequests` (`internal/latevotes/exchange`) |
+| [EV600](bugs/EV600-handover-round-never-stored.md) | The price of a handover round never reached the chain | fixed | `TestLastRoundOfATermIsStoredAfterItsHandover` (`relay/internal/contract`), `TestPriceOfAHandoverRoundIsRelayed` (`relay/internal/relayer`) |
+| [EV601](bugs/EV601-relayer-acknowledges-truncation.md) | The relayer acknowledged a truncation for every reader of the same user | fixed | `TestTruncationStopsOnlyAVerifierOfVersion1ThatHasAcceptedALostRound` (`relay/internal/relayer`) |
+| [EV602](bugs/EV602-update-exceeds-gas-cap.md) | A relayer with 2,600 pairs stored no price | fixed | `TestManyPairsAreSplitIntoSeveralUpdates` (`relay/internal/relayer`), `TestGasMarginStaysWithinTheCap` (`relay/internal/ethnode`) |
+| [EV603](bugs/EV603-rounds-after-restart-refused.md) | `provePriceAfter` refused the 15 s after a restart | fixed | `TestProvePriceAfterRefusesTimesThatARestartMayHaveDropped` (`relay/internal/contract`) |
+| [EV604](bugs/EV604-round-before-deployment.md) | A verifier returned prices from before its deployment | fixed | `TestRoundsBeforeTheCheckpointAreRefused` (`relay/internal/contract`) |
+| [EV605](bugs/EV605-round-of-same-second-ignored.md) | A newer round of the same second was ignored | fixed | `TestNewerRoundOfTheSameSecondIsStored` (`relay/internal/contract`) |
+| [EV606](bugs/EV606-standby-sends-beside-primary.md) | A standby paid for updates beside a healthy primary | fixed | `TestStandbySendsNothingWhileThePrimaryFollowsAMovingMarket` (`relay/internal/relayer`) |
+| [EV607](bugs/EV607-waiting-update-in-a-halt.md) | A waiting update was not replaced while the EVM chain made no block | fixed | `TestWaitingUpdateOfAnOutdatedPriceIsReplaced` (`relay/internal/relayer`) |
+| [EV608](bugs/EV608-rollback-across-handover.md) | After a rollback across a handover, the verifier served the dropped branch | fixed | `TestRollbackAcrossAHandoverStopsTheVerifier` (`relay/internal/relayer`) |
+| [EV609](bugs/EV609-fork-before-restart.md) | A fork was not proven once the other branch had restarted | fixed | `TestForkIsProvenAfterTheOtherBranchHasChanged` (`relay/internal/relayer`) |
+| [EV610](bugs/EV610-fork-before-handover.md) | A fork was not proven once the other branch had a new committee | fixed | `TestForkIsProvenAfterTheOtherBranchHasChanged` (`relay/internal/relayer`) |
+| [EV611](bugs/EV611-forged-handover-stays-ahead.md) | A forged handover was not challenged while the forger stayed ahead | fixed | `TestForgedHandoverThatStaysAheadIsChallenged` (`relay/internal/relayer`) |
+| [EV612](bugs/EV612-waiting-spike-is-stored.md) | A waiting update stored a spike that had ended | fixed | `TestWaitingUpdateOfAnOutdatedPriceIsReplaced` (`relay/internal/relayer`) |
+| [EV613](bugs/EV613-after-ms-needs-parent-certificate.md) | `after_ms` refused a round that `provePriceAfter` accepts | fixed | `TestCalldataAfterATimeNeedsNoCertificateOfTheParent` (`internal/api`) |
+| [EV614](bugs/EV614-hung-endpoint-disables-audit.md) | A hung first `--url` disabled the comparison of the verifier's round | fixed | `TestHungEndpointDoesNotPreventAComparison` (`relay/internal/relayer`), `TestHeaderThatCannotBeComparedIsReported` (`relay/internal/relayer`) |
+| [EV615](bugs/EV615-last-round-before-halt.md) | The last round before a halt was not relayed | fixed | `TestLastRoundBeforeAHaltIsRelayedWhileTheVerifierAcceptsIt` (`relay/internal/relayer`) |
+| [KN8](bugs/KN8-forged-round-behind-real-one.md) | A forged round went unnoticed once a real one had followed it | fixed | `TestForgedRoundIsProvenAfterARealOneHasReplacedTheTip` (`relay/internal/relayer`) |
+| [KN16](bugs/KN16-truncation-stops-verifier.md) | After a truncation, anybody could stop a verifier for good | fixed | `TestTruncationVoidsTheStoredResultsAndTheVerifierContinues` (`relay/internal/contract`), `TestOrphansOfAHandoverBaseStopTheVerifierInNoOrder` (`relay/internal/contract`) |
+| [KN17](bugs/KN17-default-tolerance-blocks-liquidations.md) | An adapter with the default tolerance reverted throughout a crash | fixed | `TestMistakesGetAnErrorThatNamesTheCause` (`relay/internal/cli`) |
+| [PU1](bugs/PU1-refused-keys-stop-prices.md) | A refused `storeKeys` stopped all updates | fixed | `TestRefusedTransactionBlocksNoSmallerUpdate` (`relay/internal/relayer`) |
+| [PU2](bugs/PU2-fee-cap-at-limit.md) | From half the fee limit on, a transaction could not be replaced | fixed | `TestFeesAtHalfTheLimitLeaveRoomForAReplacement` (`relay/internal/relayer`), `TestPricesSurviveRandomFaultsOfThePool` (`relay/internal/relayer`) |
+| [PU3](bugs/PU3-lagging-backend.md) | One lagging backend of a load balancer stopped the relayer | fixed | `TestLowFeeIsRaisedForEveryClient` (`relay/internal/relayer`), `TestPricesSurviveRandomFaultsOfThePool` (`relay/internal/relayer`) |
+| [PU4](bugs/PU4-refusing-node-inflates-fee.md) | One refusing node raised the tip 800-fold | fixed | `TestRefusingNodeRaisesNoFeeAtAnother` (`relay/internal/relayer`) |
+| [PU5](bugs/PU5-fees-outgrow-balance.md) | Fees that had outgrown the balance never came down | fixed | `TestFeesThatOutgrowTheBalanceReturnToTheMarkets` (`relay/internal/relayer`) |
+| [PU6](bugs/PU6-relayer-needs-pruned-round.md) | A restart or a renewal needed a round that the oracle's nodes had removed | fixed | `TestPrunedTipBlocksNeitherARenewalNorARestart` (`relay/internal/relayer`), `TestRestartWithoutTheAncestorVoidsTheResultsAfterItsTransaction` (`relay/internal/contract`) |
+| [PU7](bugs/PU7-fee-refusal-texts.md) | Current texts for a low fee were not recognized | fixed | `TestLowFeeIsRaisedForEveryClient` (`relay/internal/relayer`) |
+| [PU8](bugs/PU8-revert-codes.md) | Only reverts with the code 3 were decoded | fixed | `TestRevertIsDecodedWithAnyCode` (`relay/internal/ethnode`) |
+| [PU9](bugs/PU9-rpc-key-in-log.md) | The key in an RPC URL reached the log | fixed | `TestNoErrorRepeatsASecretOfTheURL` (`relay/internal/ethnode`), `TestMistakesGetAnErrorThatNamesTheCause` (`relay/internal/cli`) |
+| [PU11](bugs/PU11-deployment-reported-as-failed.md) | A successful deployment was reported as failed | fixed | `TestTransactionThatTheNodeAlreadyKnowsSucceeds` (`relay/internal/ethnode`) |
+| [PU12](bugs/PU12-unreadable-adapter.md) | `deploy-adapter` deployed an adapter that could not be read | fixed | `TestMistakesGetAnErrorThatNamesTheCause` (`relay/internal/cli`) |
+| [PU13](bugs/PU13-lagging-head.md) | A lagging head was reported as a second process with the key | fixed | `TestLowerHeadOfALoadBalancerIsNoForeignTransaction` (`relay/internal/relayer`) |
+| [PU14](bugs/PU14-rpc-retry-after.md) | `Retry-After` of an EVM node was ignored | fixed | `TestRetryAfterSilencesANode` (`relay/internal/ethnode`) |
+| [RV13](bugs/RV13-intermittent-contract-tests.md) | Two tests of the contracts could fail by chance | fixed | `TestManualAndALiquidationInAaveAcrossAHandover` (`relay/test`), `TestRandomlyAlteredArgumentsAreRefused` (`relay/internal/contract`) |
