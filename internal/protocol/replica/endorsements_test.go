@@ -117,7 +117,8 @@ func TestMemberEndorsesABaseThatItHasJumpedOver(t *testing.T) {
 	config.MinJumpRounds, config.Rounds, config.Liveness = 4, 20, sim.LivenessNone
 	const crashAt, returnAt = 2*period + time.Second, 14*period + period/2
 	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
-		return p.From == 0 && p.Message.GetHeight() >= 4 && p.Class != sim.ClassReveal && p.SentAt < crashAt
+		return p.From == 0 && p.Message.GetHeight() >= 4 && p.Class != sim.ClassReveal && p.SentAt < crashAt ||
+			p.To == 4 && p.Message.GetIncarnationProof() != nil
 	})
 	config.Faults = []sim.Fault{
 		{Nodes: []int{6}, At: 3 * period / 2, Effect: sim.Crash{}},
@@ -125,6 +126,8 @@ func TestMemberEndorsesABaseThatItHasJumpedOver(t *testing.T) {
 		{Nodes: []int{0}, At: 2*period + 8*linkDelay, Duration: period / 2, Effect: sim.Crash{Disk: sim.DiskWiped}},
 		{Nodes: []int{4}, At: 2*period + 8*linkDelay, Duration: returnAt - 2*period, Effect: sim.Crash{}},
 		{Nodes: []int{0}, At: 3 * period, Effect: sim.AcceptDataLoss{}},
+		// This crash precedes the backfill, so only the log has the votes afterwards.
+		{Nodes: []int{4}, At: returnAt + time.Second, Duration: time.Second, Effect: sim.Crash{}},
 	}
 	result := runScenario(t, config)
 	base := result.FindRound(2)
