@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -161,4 +162,30 @@ func TestUncertifiedHandoverFencesTheNextCommitteeUntilItsRestart(t *testing.T) 
 	tip.Incarnation = 4
 	enterSealHeight(f.state, tip, nil, f)
 	require.Equal(t, NoRefusal, f.state.GetRefusal())
+}
+
+func TestSummaryHasOnlyTheVotesOfItsOwnHeight(t *testing.T) {
+	f := newFixture()
+	f.commitReport(1)
+	f.addCommits(1, 2, 3)
+	sealHash := f.Pool.BuildAll().Hash
+	f.certify(chain.Notarize, sealHash)
+	f.certify(chain.Finalize, sealHash)
+	f.enterPriceHeight()
+	for _, reveal := range f.others.Reveals[1:] {
+		_, _, _ = f.Pool.Add(reveal.Encode()) // The vote needs them.
+	}
+	partial := f.Pool.Build(chain.Bitmap{0b1110})
+	f.certify(chain.Notarize, partial.Hash)
+	require.Len(t, f.sentVotes, 2)
+
+	rounds := append([]*chain.Round{partial.Round}, f.builder.ExtendWithoutTranscripts(1)...)
+	f.moveTip(rounds...)
+	require.Len(t, f.state.log.passed[0].GetVotes(), 1)
+	for _, round := range slices.Backward(rounds) {
+		f.state.KeepBaseVotes(&round.Header)
+		require.Zero(t, f.state.GetBaseVotes(round.Header.Hash()).GetMinLevel())
+	}
+	require.Equal(t, []uint32{1}, f.state.GetBaseVotes(partial.Hash).GetLevels())
+	require.Empty(t, f.state.log.passed)
 }
