@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -23,7 +24,8 @@ const (
 	AddressFileName    = "addresses.json"
 	addressFileVersion = 1
 	// saveDelay collects the records of a start-up into one write.
-	saveDelay = 2 * time.Second
+	saveDelay      = 2 * time.Second
+	rereadInterval = 10 * time.Second
 )
 
 type addressFile struct {
@@ -41,6 +43,8 @@ type addressBook struct {
 	// saveMutex serializes the writes. hasUnsavedAddress is set while the files lack an address, and not only its sequence.
 	saveMutex         sync.Mutex
 	hasUnsavedAddress atomic.Bool
+	// unreadablePaths marks the files that may be intact, which no write replaces until they are read. saveMutex guards it.
+	unreadablePaths map[string]bool
 
 	mutex            sync.Mutex
 	records          map[chain.MemberKey]chain.AddressRecord
@@ -52,26 +56,16 @@ func (c *Config) listAddressFiles() []string {
 }
 
 func openAddressBook(config Config) (*addressBook, error) {
-	book := &addressBook{changed: wakeup.New(), records: map[chain.MemberKey]chain.AddressRecord{}}
-	standbyAddresses := map[chain.MemberKey]string{}
-	var saved []chain.AddressRecord
-	for _, path := range config.listAddressFiles() {
-		file, err := decodeAddressFile(path)
-		switch {
-		case errors.Is(err, fs.ErrNotExist):
-		case errors.As(err, new(*fs.PathError)):
-			// The file may be intact, and the next save would replace it.
-			return nil, fmt.Errorf("cannot read the saved peer addresses: %w; delete that file if the error lasts", err)
-		case err != nil:
-			config.Logger.Warn("ignoring the saved peer addresses; peers resend them", "file", path, "error", err)
-		}
-		saved = append(saved, file.Addresses...)
-		maps.Copy(standbyAddresses, file.StandbyAddresses)
+	book := &addressBook{
+		changed: wakeup.New(), unreadablePaths: map[string]bool{},
+		records: map[chain.MemberKey]chain.AddressRecord{}, standbyAddresses: map[chain.MemberKey]string{},
 	}
-	for _, record := range slices.Concat(config.Addresses, config.Seeds, saved) {
+	for _, record := range slices.Concat(config.Addresses, config.Seeds) {
 		book.put(&record)
 	}
-	book.standbyAddresses = standbyAddresses
+	for _, path := range config.listAddressFiles() {
+		book.mergeFile(path, config.Logger)
+	}
 	// Only the clock orders a record after those whose sequence numbers were lost with the disk.
 	sequence := max(book.records[config.Key.PublicKey()].Sequence+1, uint64(time.Now().UnixMilli()))
 	book.own = chain.SignAddress(config.Key, sequence, config.AdvertisedAddress)
@@ -82,6 +76,28 @@ func openAddressBook(config Config) (*addressBook, error) {
 		book.put(&book.own)
 	}
 	return book, nil
+}
+
+// mergeFile adds the addresses in path that are newer than those of the book, and updates unreadablePaths.
+func (b *addressBook) mergeFile(path string, logger *slog.Logger) {
+	file, err := decodeAddressFile(path)
+	b.unreadablePaths[path] = false
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case errors.As(err, new(*fs.PathError)):
+		b.unreadablePaths[path] = true
+		logger.Warn("cannot read the saved peer addresses; delete that file if the error lasts", "error", err)
+	case err != nil:
+		logger.Warn("ignoring the saved peer addresses; peers resend them", "file", path, "error", err)
+	}
+	for _, record := range file.Addresses {
+		b.put(&record)
+	}
+	for key, address := range file.StandbyAddresses {
+		if b.getStandby(key) == "" {
+			b.putStandby(key, address)
+		}
+	}
 }
 
 // ReadAddressFile returns the verified records of a Config.AddressFile.
@@ -170,6 +186,7 @@ func (n *Network) saveAddresses() {
 		select {
 		case <-n.addresses.changed:
 			ctxtime.Sleep(n.ctx, saveDelay)
+		case <-n.addresses.getRereadTimer():
 		case <-n.ctx.Done():
 		}
 		isLast := n.ctx.Err() != nil
@@ -181,6 +198,16 @@ func (n *Network) saveAddresses() {
 	}
 }
 
+// getRereadTimer returns nil unless a file is unreadable.
+func (b *addressBook) getRereadTimer() <-chan time.Time {
+	b.saveMutex.Lock()
+	defer b.saveMutex.Unlock()
+	if slices.Contains(slices.Collect(maps.Values(b.unreadablePaths)), true) {
+		return time.After(rereadInterval)
+	}
+	return nil
+}
+
 // flushAddresses returns once every address of the book has been written. A failure is only logged.
 func (n *Network) flushAddresses() {
 	n.addresses.saveMutex.Lock()
@@ -189,6 +216,11 @@ func (n *Network) flushAddresses() {
 		return
 	}
 	for _, path := range n.config.listAddressFiles() {
+		if n.addresses.unreadablePaths[path] {
+			if n.addresses.mergeFile(path, n.config.Logger); n.addresses.unreadablePaths[path] {
+				continue
+			}
+		}
 		if err := writeAddressFile(path, n.addresses.buildFile()); err != nil {
 			n.config.Logger.Warn("cannot save the peer addresses", "file", path, "error", err)
 		}

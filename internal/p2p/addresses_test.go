@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -90,10 +89,21 @@ func TestOneBadAddressDoesNotDiscardTheSavedOthers(t *testing.T) {
 	require.ElementsMatch(t, getKeys(0, 1), node.ListKnownPeers())
 }
 
-func TestUnreadableAddressFileIsNotReplaced(t *testing.T) {
-	// Reading a directory fails for root too.
-	config := Config{Key: chaintest.NewKey(0), AdvertisedAddress: "127.0.0.1:1", AddressFile: t.TempDir(),
-		Logger: slog.New(slog.DiscardHandler)}
-	_, err := openAddressBook(config)
-	require.ErrorContains(t, err, config.AddressFile)
+func TestUnreadableAddressFileIsKeptUntilItCanBeMerged(t *testing.T) {
+	// A link to a directory cannot be read by root either, and a write would replace the link.
+	path := filepath.Join(t.TempDir(), AddressFileName)
+	require.NoError(t, os.Symlink(t.TempDir(), path))
+	node := startNode(t, 0, func(config *Config, _ *limits) { config.AddressFile = path })
+	node.flushAddresses()
+	_, err := os.Readlink(path)
+	require.NoError(t, err)
+
+	saved := chain.SignAddress(chaintest.NewKey(1), 1, "127.0.0.1:1")
+	intact := addressFile{FormatVersion: addressFileVersion, Addresses: []chain.AddressRecord{saved}}
+	require.NoError(t, writeAddressFile(path+".intact", intact))
+	require.NoError(t, os.Rename(path+".intact", path))
+	node.Close()
+	records, err := ReadAddressFile(path)
+	require.NoError(t, err)
+	require.ElementsMatch(t, []chain.AddressRecord{saved, node.addresses.own}, records)
 }

@@ -114,7 +114,7 @@ func readFile[T any](s *Store, path string, decode func([]byte) (*T, error)) (*T
 // readDirectory decodes the JSON files in the directory of s with that name, and skips the damaged ones.
 func readDirectory[T any](s *Store, name string) (values []*T, err error) {
 	directory := filepath.Join(s.directory, name)
-	entries, err := os.ReadDir(directory)
+	entries, err := s.options.readDirectory(directory)
 	for _, entry := range entries {
 		if entry.IsDir() {
 			continue
@@ -133,15 +133,25 @@ func readDirectory[T any](s *Store, name string) (values []*T, err error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	return values, err
+	return values, s.deferUnreadableDirectory(err)
 }
 
-// reloadUnreadableFiles finds evidence, handovers and restarts again once the disk has recovered.
+// deferUnreadableDirectory logs an I/O error, leaves the directory to reloadUnreadableFiles, and returns nil. It returns any other err.
+func (s *Store) deferUnreadableDirectory(err error) error {
+	if !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	s.options.Logger.Warn("skipped an unreadable directory", "error", err)
+	s.hasUnreadableFiles.Store(true)
+	return nil
+}
+
+// reloadUnreadableFiles finds evidence, handovers, restarts and orphans again once the disk has recovered.
 func (s *Store) reloadUnreadableFiles(context.Context) error {
 	if !s.hasUnreadableFiles.Swap(false) {
 		return nil
 	}
-	err := errors.Join(s.loadEvidence(), s.loadHandovers(), s.loadRestarts())
+	err := errors.Join(s.loadEvidence(), s.loadHandovers(), s.loadRestarts(), s.loadOrphans())
 	if err != nil {
 		s.hasUnreadableFiles.Store(true)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -179,4 +180,53 @@ func TestRoundThatContradictsAFormerlyUnreadableOneIsAFork(t *testing.T) {
 		require.NoError(t, f.store.Append(buildBranch(t, roundNumber)))
 		require.Len(t, f.store.Forks(), expectedForkCount)
 	}
+}
+
+func TestUnreadableDirectoriesPreventNoStart(t *testing.T) {
+	t.Parallel()
+	f, isFailing := newHandoverFixture(t), true
+	f.restartFromCheckpoint(3)
+	require.NoError(t, f.store.PutEvidence(&chain.Evidence{Height: 1}))
+	require.NoError(t, f.store.PutHandover(new(chain.NewCertifiedHeader(f.rounds[2])), f.Tip.Genesis.Committee, f.Tip.Committee))
+	require.NoError(t, f.store.PutOrphan(f.rounds[0], nil))
+	isUnreadable := func(path string) bool {
+		return isFailing && slices.Contains([]string{"evidence", "orphans", "handovers", "restarts", "transcripts"}, filepath.Base(path))
+	}
+	f.options.readDirectory = func(path string) ([]os.DirEntry, error) {
+		if isUnreadable(path) {
+			return nil, syscall.EIO
+		}
+		return os.ReadDir(path)
+	}
+	f.options.syncFile = func(file *os.File) error {
+		if isUnreadable(file.Name()) {
+			return syscall.EIO
+		}
+		return nil
+	}
+	f.openWithoutScrub()
+	f.requireAllRounds()
+	_, err := f.store.ListOrphans(0, 1)
+	require.ErrorIs(t, err, syscall.EIO)
+
+	isFailing = false
+	require.NoError(t, f.store.reloadUnreadableFiles(t.Context()))
+	require.Len(t, f.store.Evidence(), 1)
+	require.Len(t, f.store.ListHandoversBefore(f.Tip.Committee.Hash()), 1)
+	require.Equal(t, uint64(1), f.store.GetLastOrphanRound())
+}
+
+func TestScrubReportsATranscriptThatWasDamagedBeforeTheStart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.appendRounds(make([]chaintest.Options, 3)...)
+	f.flipBit(f.store.getTranscriptPath(2), 50)
+	for range 2 {
+		f.openWithoutScrub()
+		require.NoError(t, f.store.scrubHistory(t.Context()))
+		require.Equal(t, []uint64{4}, f.store.TakeDamagedTranscripts())
+	}
+	require.NoError(t, f.store.PutTranscript(f.transcripts[1]))
+	require.NoError(t, f.store.scrubHistory(t.Context()))
+	require.Empty(t, f.store.TakeDamagedTranscripts())
 }

@@ -1,16 +1,21 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/pico-markets/oracle/chain"
 )
 
-// orphanID identifies a certified round outside the chain.
+// baseSuffix marks a dropped round that has only the certificate of a restart. It is no orphan, but the audit of its child needs it.
+const baseSuffix = ".base"
+
+// orphanID identifies a round outside the chain.
 type orphanID struct {
 	round uint64
 	hash  chain.Hash
@@ -38,12 +43,13 @@ func (s *Store) PutOrphan(round *chain.Round, transcript *chain.Transcript) (err
 	return nil
 }
 
-// saveOrphan is PutOrphan with the stored transcript. It ignores an uncertified round.
+// saveOrphan is PutOrphan with the stored transcript. Only ReadOrphan finds an uncertified round.
 func (s *Store) saveOrphan(round *chain.Round) error {
+	id := orphanID{round.Header.Round, round.Header.Hash()}
 	if !round.IsCertified() {
-		return nil
+		return s.files.writeSyncedFile(s.getOrphanPath(id)+baseSuffix, round.Encode())
 	}
-	if err := s.linkTranscript(orphanID{round.Header.Round, round.Header.Hash()}); err != nil {
+	if err := s.linkTranscript(id); err != nil {
 		return fmt.Errorf("keep the transcript of round %d: %w", round.Header.Round, err)
 	}
 	return s.PutOrphan(round, nil)
@@ -52,9 +58,9 @@ func (s *Store) saveOrphan(round *chain.Round) error {
 // GetLastOrphanRound returns the highest round number among the orphans, or 0. It does no I/O.
 func (s *Store) GetLastOrphanRound() uint64 { return s.lastOrphanRound.Load() }
 
-// ListOrphans returns up to limit orphans above afterRound, by increasing round.
+// ListOrphans returns up to limit orphans above afterRound, by increasing round. It logs and omits the damaged ones.
 func (s *Store) ListOrphans(afterRound uint64, limit int) (headers []chain.CertifiedHeader, _ error) {
-	ids, err := s.listOrphanIDs()
+	ids, err := s.listOrphanIDs("")
 	for _, id := range ids {
 		if id.round <= afterRound || len(headers) >= limit {
 			continue
@@ -64,28 +70,27 @@ func (s *Store) ListOrphans(afterRound uint64, limit int) (headers []chain.Certi
 			continue
 		}
 		round, err := readFile(s, s.getOrphanPath(id), chain.DecodeRound)
-		if err != nil {
+		switch {
+		case err == nil:
+			headers = append(headers, chain.NewCertifiedHeader(round))
+		case !errors.Is(err, ErrDamaged):
 			return nil, fmt.Errorf("orphan %s: %w", id.hash, err)
+		case s.damagedOrphans.add(id.round):
+			s.options.Logger.Warn("the list of orphans omits a damaged file", "file", s.getOrphanPath(id), "error", err)
 		}
-		headers = append(headers, chain.NewCertifiedHeader(round))
 	}
 	return headers, err
 }
 
 // ReadOrphan returns an orphan and its transcript, which is nil if the store never held it, or ErrNotFound or ErrDamaged.
+// It also returns a dropped base without its own certificate, which has no transcript.
 func (s *Store) ReadOrphan(hash chain.Hash) (*chain.Round, *chain.Transcript, error) {
-	ids, err := s.listOrphanIDs()
-	if err != nil {
-		return nil, nil, err
-	}
-	position := slices.IndexFunc(ids, func(id orphanID) bool { return id.hash == hash })
-	if position < 0 {
-		return nil, nil, fmt.Errorf("orphan %s: %w", hash, ErrNotFound)
-	}
 	var transcript *chain.Transcript
-	round, err := readFile(s, s.getOrphanPath(ids[position]), chain.DecodeRound)
+	round, err := s.readDroppedRound(hash, "")
 	if err == nil {
 		transcript, err = s.readOrphanTranscript(&round.Header)
+	} else if errors.Is(err, ErrNotFound) {
+		round, err = s.readDroppedRound(hash, baseSuffix)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("orphan %s: %w", hash, err)
@@ -93,13 +98,23 @@ func (s *Store) ReadOrphan(hash chain.Hash) (*chain.Round, *chain.Transcript, er
 	return round, transcript, nil
 }
 
-// listOrphanIDs returns the orphans by increasing round.
-func (s *Store) listOrphanIDs() (ids []orphanID, _ error) {
-	entries, err := os.ReadDir(filepath.Join(s.directory, orphansDirectoryName))
+func (s *Store) readDroppedRound(hash chain.Hash, suffix string) (*chain.Round, error) {
+	ids, err := s.listOrphanIDs(suffix)
+	position := slices.IndexFunc(ids, func(id orphanID) bool { return id.hash == hash })
+	if position < 0 {
+		return nil, cmp.Or(err, ErrNotFound)
+	}
+	return readFile(s, s.getOrphanPath(ids[position])+suffix, chain.DecodeRound)
+}
+
+// listOrphanIDs returns, by increasing round, the IDs whose files have suffix. That of an orphan is empty.
+func (s *Store) listOrphanIDs(suffix string) (ids []orphanID, _ error) {
+	entries, err := s.options.readDirectory(filepath.Join(s.directory, orphansDirectoryName))
 	for _, entry := range entries {
 		var id orphanID
 		var hashText []byte
-		if _, err := fmt.Sscanf(entry.Name(), "%d-%s", &id.round, &hashText); err == nil && id.hash.UnmarshalText(hashText) == nil {
+		name, hasSuffix := strings.CutSuffix(entry.Name(), suffix)
+		if _, err := fmt.Sscanf(name, "%d-%s", &id.round, &hashText); err == nil && hasSuffix && id.hash.UnmarshalText(hashText) == nil {
 			ids = append(ids, id)
 		}
 	}
@@ -107,11 +122,11 @@ func (s *Store) listOrphanIDs() (ids []orphanID, _ error) {
 }
 
 func (s *Store) loadOrphans() error {
-	ids, err := s.listOrphanIDs()
+	ids, err := s.listOrphanIDs("")
 	if len(ids) > 0 {
-		s.lastOrphanRound.Store(ids[len(ids)-1].round)
+		raiseValue(&s.lastOrphanRound, ids[len(ids)-1].round)
 	}
-	return err
+	return s.deferUnreadableDirectory(err)
 }
 
 // raiseValue sets target to value unless it is higher.

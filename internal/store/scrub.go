@@ -166,6 +166,12 @@ func (p *scrubPass) checkTranscriptFiles(current *tip, header *chain.Header) {
 	if info, err := os.Stat(p.getTranscriptPath(header.Round)); err == nil {
 		_, _ = p.readTranscript(header)
 		p.countBytes(info.Size())
+	} else if _, err := os.Stat(p.getTranscriptPath(header.Round) + damagedSuffix); err == nil {
+		// An earlier process or pass has found the damage, and no source may have had the transcript then.
+		if _, err := p.readTranscript(header); errors.Is(err, ErrNotFound) {
+			p.damagedTranscripts.add(header.Height / 2)
+			p.damageFound.Notify()
+		}
 	}
 	byteCount, lostNumbers := p.checkPackedTranscript(header.Round)
 	for _, number := range lostNumbers {

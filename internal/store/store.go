@@ -55,11 +55,12 @@ type Options struct {
 	Now func() time.Time
 
 	// Tests replace these functions to inject faults.
-	getFreeBytes func(string) (uint64, error)
-	readFile     func(string) ([]byte, error)
-	syncFile     func(*os.File) error
-	writeSynced  func(*os.File, []byte, int64) error
-	readAt       readAtFunc
+	getFreeBytes  func(string) (uint64, error)
+	readFile      func(string) ([]byte, error)
+	readDirectory func(string) ([]os.DirEntry, error)
+	syncFile      func(*os.File) error
+	writeSynced   func(*os.File, []byte, int64) error
+	readAt        readAtFunc
 	// Tests lower these sizes to reach compaction with few rounds.
 	spanSize, packSize uint64
 }
@@ -112,7 +113,9 @@ type Store struct {
 	damagedTranscripts rangeSet
 	// unreadableTranscripts holds the round numbers whose transcript was damaged or unreadable at its last read.
 	unreadableTranscripts rangeSet
-	// hasUnreadableFiles is true if an I/O error hid a file of evidence or a handover.
+	// damagedOrphans holds the round numbers of the damaged orphans that have been logged.
+	damagedOrphans rangeSet
+	// hasUnreadableFiles is true if an I/O error hid a file or directory that reloadUnreadableFiles reads.
 	hasUnreadableFiles atomic.Bool
 
 	// compactionMutex serializes Compact. It is taken before repairMutex.
@@ -160,6 +163,9 @@ func openFiles(dataDirectory string, options Options) (*Store, error) {
 	}
 	if options.readFile == nil {
 		options.readFile = os.ReadFile
+	}
+	if options.readDirectory == nil {
+		options.readDirectory = os.ReadDir
 	}
 	if options.syncFile == nil {
 		options.syncFile = (*os.File).Sync
@@ -253,26 +259,30 @@ func (s *Store) load() (err error) {
 
 // prepareDirectories creates and syncs the directories. A killed process can leave a file whose rename is not durable.
 func (s *Store) prepareDirectories() error {
-	names := []string{
-		roundsDirectoryName, committeesDirectoryName, handoversDirectoryName, restartsDirectoryName, transcriptsDirectoryName,
-		evidenceDirectoryName, forksDirectoryName, orphansDirectoryName, ".",
-	}
-	buckets, err := os.ReadDir(filepath.Join(s.directory, transcriptsDirectoryName))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	buckets, err := s.options.readDirectory(filepath.Join(s.directory, transcriptsDirectoryName))
+	if err := s.deferUnreadableDirectory(err); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
+	}
+	// No vote depends on the present content of these.
+	optionalNames := []string{
+		handoversDirectoryName, restartsDirectoryName, transcriptsDirectoryName, evidenceDirectoryName, orphansDirectoryName,
 	}
 	for _, bucket := range buckets {
 		if _, err := strconv.ParseUint(bucket.Name(), 10, 64); err == nil {
-			names = append(names, filepath.Join(transcriptsDirectoryName, bucket.Name()))
+			optionalNames = append(optionalNames, filepath.Join(transcriptsDirectoryName, bucket.Name()))
 		}
 	}
 
-	for _, name := range names {
+	for position, name := range append(optionalNames, roundsDirectoryName, committeesDirectoryName, forksDirectoryName, ".") {
 		path := filepath.Join(s.directory, name)
-		if err := disk.MakeDirectory(path); err != nil {
-			return err
+		err := disk.MakeDirectory(path)
+		if err == nil {
+			err = s.files.syncPath(path)
 		}
-		if err := s.files.syncPath(path); err != nil {
+		if position < len(optionalNames) {
+			err = s.deferUnreadableDirectory(err)
+		}
+		if err != nil {
 			return err
 		}
 	}

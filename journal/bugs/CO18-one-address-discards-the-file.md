@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** an independent tester (a model)
-- **Test:** `TestOneBadAddressDoesNotDiscardTheSavedOthers`, `TestUnreadableAddressFileIsNotReplaced` (`internal/p2p`)
+- **Test:** `TestOneBadAddressDoesNotDiscardTheSavedOthers`, `TestUnreadableAddressFileIsKeptUntilItCanBeMerged` (`internal/p2p`)
 
 **Symptom.** In `core/member_address_corrupts_address_file`, a member signed an address with a byte that is not UTF-8. After the next common restart, no member knew another's address.
 
