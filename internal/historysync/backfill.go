@@ -36,9 +36,13 @@ func (s *Syncer) RunBackfill(ctx context.Context) {
 	// Each kind has its own task, so that data which no source has delays no other.
 	var signals []wakeup.Signal
 	known := s.getTipState()
-	for _, fetch := range []func(context.Context) error{
+	fetches := []func(context.Context) error{
 		s.BackfillLeaves, s.BackfillHandovers, s.BackfillRestarts, s.BackfillRounds, s.searchBaseCertificates,
-	} {
+	}
+	if s.options.IsValidator {
+		fetches = append(fetches, s.newTranscriptRepair())
+	}
+	for _, fetch := range fetches {
 		signal := wakeup.New()
 		signals = append(signals, signal)
 		tasks.Go(func() { s.repeatBackfill(ctx, signal, fetch) })

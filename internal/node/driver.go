@@ -159,7 +159,7 @@ func (d *driver) performOutput(output *replica.Output) error {
 		d.updateFeedPairs()
 	}
 	d.status.refresh(d.machine)
-	d.storeEvidence(output)
+	d.evidence.addOutput(output)
 	d.storeForks(output.Forks)
 	d.performDiscovery(output)
 	for _, job := range output.SyncJobs {
@@ -321,20 +321,6 @@ func countReportPairs(envelope replica.Envelope) int {
 		return 0
 	}
 	return len(reveal.Prices)
-}
-
-// storeEvidence writes what no vote depends on, so a failure does not stop the node.
-func (d *driver) storeEvidence(output *replica.Output) {
-	for _, evidence := range output.Evidence {
-		if !d.store.NeedsEvidence(evidence) {
-			continue
-		}
-		d.logger.Warn("a member signed conflicting messages", "member_index", evidence.Member, "height", evidence.Height, "committee",
-			evidence.CommitteeHash)
-		if err := d.store.PutEvidence(evidence); err != nil {
-			d.logger.Error("cannot store evidence", "height", evidence.Height, "error", err)
-		}
-	}
 }
 
 // updateFeedPairs prepares the feed for the next committee's pairs and those of a pending one.

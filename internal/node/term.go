@@ -32,6 +32,7 @@ type term struct {
 	discovery discovery
 	monitor   *peerMonitor
 	forks     *forkSearcher
+	evidence  *evidenceWriter
 	admin     *admin.Server
 	proposals *proposals.Service
 	lateVotes *exchange.Exchange
@@ -44,6 +45,7 @@ type term struct {
 // initializeTerm creates what a bootstrap needs too.
 func (d *driver) initializeTerm() {
 	d.origin, d.inbox, d.syncJobs = time.Now(), newInbox(), newSyncQueue()
+	d.evidence = &evidenceWriter{store: d.store, networkID: d.genesis.NetworkID(), logger: d.logger, added: wakeup.New()}
 	d.syncer = historysync.New(historysync.Options{
 		Store: d.store, Root: d.root, Logger: d.logger, ListSources: d.listHistorySources, IsValidator: true,
 	})
@@ -86,6 +88,7 @@ func (d *driver) openTerm(h *home.Home, peerConfig p2p.Config, recovery wal.Reco
 // runTerm runs the protocol loop and its helpers until ctx ends or one of them fails, and then closes the network.
 func (d *driver) runTerm(ctx context.Context) error {
 	defer d.closeNetwork()
+	defer d.evidence.storeRemaining()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.monitor.run(ctx); return nil })
 	group.Go(func() error { d.proposals.Run(ctx); return nil })
@@ -94,6 +97,7 @@ func (d *driver) runTerm(ctx context.Context) error {
 	group.Go(func() error { d.syncer.RunBackfill(ctx); return nil })
 	group.Go(func() error { return serveSyncJobs(ctx, d.syncJobs, d.store, d.network) })
 	group.Go(func() error { return d.admin.Serve(ctx) })
+	group.Go(func() error { d.evidence.run(ctx); return nil })
 	group.Go(func() error { return d.run(ctx) })
 	if d.isStandby() {
 		group.Go(func() error { d.sampleAsStandby(ctx); return nil })

@@ -268,6 +268,11 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 	for _, evidence := range output.Evidence {
 		s.checkEvidence(n, evidence)
 	}
+	for _, conflict := range output.Conflicts {
+		if conflict.Evidence.Verify(&fakeKeys{}, s.genesis.NetworkID(), conflict.Committee) == nil {
+			s.checkEvidence(n, conflict.Evidence)
+		}
+	}
 	if output.Mesh != nil {
 		clear(n.mesh)
 		for _, key := range output.Mesh {

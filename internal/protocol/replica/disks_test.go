@@ -234,6 +234,9 @@ func (n *diskNetwork) performOutput(id int, output *replica.Output) {
 	}
 	node.log = append(node.log, output.Records...)
 	n.evidence = append(n.evidence, output.Evidence...)
+	for _, conflict := range output.Conflicts {
+		n.evidence = append(n.evidence, conflict.Evidence)
+	}
 
 	for _, envelope := range output.Messages {
 		for _, key := range envelope.To {

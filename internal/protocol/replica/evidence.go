@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -13,27 +12,27 @@ const evidenceIntervalHeights = 120 * heightsPerRound
 // evidenceQueue holds the conflicting messages of members until they are output.
 type evidenceQueue struct {
 	// conflicts has at most one element per member, in order of arrival.
-	conflicts []conflict
+	conflicts []Conflict
 	verified  []*chain.Evidence
 	// reportedHeights has the height of the last evidence against each member, since the committee changed.
 	reportedHeights map[chain.MemberKey]uint64
 }
 
-// conflict is a pair of conflicting votes whose signatures are not verified yet.
-type conflict struct {
-	evidence   *chain.Evidence
-	committee  *chain.Committee
-	receivedAt time.Duration
+// Conflict is a pair of conflicting votes of a member of Committee. Its signatures are not verified.
+type Conflict struct {
+	Evidence  *chain.Evidence
+	Committee *chain.Committee
 }
 
-func (c conflict) getKey() chain.MemberKey { return c.committee.Members[c.evidence.Member].PublicKey }
+// GetKey returns the key of the accused member.
+func (c Conflict) GetKey() chain.MemberKey { return c.Committee.Members[c.Evidence.Member].PublicKey }
 
-// addConflict defers the two pairings of added, for which no vote or reveal should wait.
-func (q *evidenceQueue) addConflict(added conflict) {
-	isQueued := slices.ContainsFunc(q.conflicts, func(queued conflict) bool { return queued.getKey() == added.getKey() })
-	if !isQueued {
-		q.conflicts = append(q.conflicts, added)
+// AppendConflict adds added to conflicts, unless those accuse its member already.
+func AppendConflict(conflicts []Conflict, added Conflict) []Conflict {
+	if slices.ContainsFunc(conflicts, func(queued Conflict) bool { return queued.GetKey() == added.GetKey() }) {
+		return conflicts
 	}
+	return append(conflicts, added)
 }
 
 // addVerified keeps evidence against a member of committee, once per evidenceIntervalHeights.
@@ -47,26 +46,7 @@ func (q *evidenceQueue) addVerified(committee *chain.Committee, evidence *chain.
 	q.verified = append(q.verified, evidence)
 }
 
-func (q *evidenceQueue) takeVerified() []*chain.Evidence {
-	verified := q.verified
-	q.verified = nil
-	return verified
-}
-
-// verifyNextConflict verifies one conflict per step between rounds. If rounds leave no gap, it does so one period late.
-func (r *Replica) verifyNextConflict() {
-	if len(r.evidence.conflicts) == 0 {
-		return
-	}
-	next := r.evidence.conflicts[0]
-	if r.isBetweenRounds() {
-		r.clock.WakeAt = r.clock.Now
-	} else if !r.clock.HasReached(next.receivedAt + r.config.Genesis.Period()) {
-		return
-	}
-
-	r.evidence.conflicts = r.evidence.conflicts[1:]
-	if next.evidence.Verify(r.config.Verifier, r.tip.Header.NetworkID, next.committee) == nil {
-		r.evidence.addVerified(next.committee, next.evidence)
-	}
+func (q *evidenceQueue) takeAll() (verified []*chain.Evidence, conflicts []Conflict) {
+	verified, conflicts, q.verified, q.conflicts = q.verified, q.conflicts, nil, nil
+	return verified, conflicts
 }

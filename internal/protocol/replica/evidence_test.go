@@ -11,7 +11,7 @@ import (
 )
 
 // Member 3 sends member 0 two conflicting votes once round 1 has a tick quorum.
-func TestConflictingVotesAreVerifiedAfterTheRound(t *testing.T) {
+func TestConflictingVotesAreOutputBeforeTheRoundEnds(t *testing.T) {
 	for signer, expectedCount := range map[int]int{faultyMember: 1, nonMember: 0} {
 		network := newLockstepNetwork(t, [lockstepMemberCount][]*wire.Record{})
 		for range 10 {
@@ -27,8 +27,13 @@ func TestConflictingVotesAreVerifiedAfterTheRound(t *testing.T) {
 		for range 200 {
 			output := network.runStep()[0]
 			roundCount += len(output.Rounds)
-			evidenceCount += len(output.Evidence)
-			require.LessOrEqual(t, evidenceCount, roundCount)
+			require.Empty(t, output.Evidence, "the protocol loop must not verify the votes")
+			for _, conflict := range output.Conflicts {
+				require.Zero(t, roundCount)
+				if conflict.Evidence.Verify(chain.StandardVerifier{}, network.genesis.NetworkID(), conflict.Committee) == nil {
+					evidenceCount++
+				}
+			}
 		}
 		require.Equal(t, 1, roundCount)
 		require.Equal(t, expectedCount, evidenceCount, "signed by key %d", signer)

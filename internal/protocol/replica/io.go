@@ -101,6 +101,8 @@ type Output struct {
 	SyncJobs []SyncJob
 	// Evidence is verified, and new since the replica started.
 	Evidence []*chain.Evidence
+	// Conflicts are verified off the protocol loop, because no vote or reveal should wait for their pairings, and stored as evidence.
+	Conflicts []Conflict
 	// Forks are stored durably and reported. Both rounds of each have a valid certificate.
 	Forks []Fork
 	// HandoverProof, if not nil, shows that the committee of the tip has retired. It is stored durably, for Config.HandoverProof.
