@@ -221,7 +221,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CO15](bugs/CO15-stalled-connection-is-never-redialed.md) | a connection that a proxy stops forwarding is never redialed | fixed | `TestConnectionWithAnUnansweredPingIsClosed` (`internal/p2p`) |
 | [CO16](bugs/CO16-outsider-hides-last-round.md) | one outsider keeps a validator that restarts without a quorum from serving its last round | fixed | `TestFetchingEndsWithTheTimeoutOfTheOnlyClaimant` (`internal/protocol/blocksync`), `TestFetchWithoutProgressDoesNotHideTheLatestRound` (`internal/node`) |
 | [CO17](bugs/CO17-early-sample.md) | a round that starts early has no price for any pair | fixed | `TestSampleThatComesEarlyHasAPrice` (`internal/feed`) |
-| [CO18](bugs/CO18-one-address-discards-the-file.md) | one member's address invalidates every node's address file | fixed | `TestOneBadAddressDoesNotDiscardTheSavedOthers`, `TestUnreadableAddressFileIsNotReplaced` (`internal/p2p`) |
+| [CO18](bugs/CO18-one-address-discards-the-file.md) | one member's address invalidates every node's address file | fixed | `TestOneBadAddressDoesNotDiscardTheSavedOthers`, `TestUnreadableAddressFileIsKeptUntilItCanBeMerged` (`internal/p2p`) |
 | [CO19](bugs/CO19-slow-source-after-pause.md) | after a pause, one slow source blocks the protocol loop | fixed | `TestSourceThatCannotAnswerInTimeIsNotAwaitedAfterAPause` (`internal/feed`) |
 | [CO20](bugs/CO20-repeated-commit-suppresses-evidence.md) | an equivocating member suppressed the evidence against it | fixed | `TestCommitWithASecondSignatureDoesNotHideAConflict` (`internal/protocol/pool`) |
 | [CO21](bugs/CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | fixed. A copied home launches at any time. If it is an old backup, the fence keeps it out of every earlier round. | `TestHomeThatIsFirstCopiedAfterTheLaunchTimeKeepsItsLog` (`internal/home`) |
@@ -674,3 +674,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [PU13](bugs/PU13-lagging-head.md) | A lagging head was reported as a second process with the key | fixed | `TestLowerHeadOfALoadBalancerIsNoForeignTransaction` (`relay/internal/relayer`) |
 | [PU14](bugs/PU14-rpc-retry-after.md) | `Retry-After` of an EVM node was ignored | fixed | `TestRetryAfterSilencesANode` (`relay/internal/ethnode`) |
 | [RV13](bugs/RV13-intermittent-contract-tests.md) | Two tests of the contracts could fail by chance | fixed | `TestManualAndALiquidationInAaveAcrossAHandover` (`relay/test`), `TestRandomlyAlteredArgumentsAreRefused` (`relay/internal/contract`) |
+| [OP608](bugs/OP608-damaged-orphan-hides-all.md) | One damaged orphan file hid the others | fixed | `TestDamagedOrphanHidesNoOther` (`internal/store`) |
+| [OP613](bugs/OP613-unreadable-directory-prevents-a-start.md) | An unreadable directory or address file prevented a start | fixed | `TestUnreadableDirectoriesPreventNoStart` (`internal/store`), `TestUnreadableAddressFileIsKeptUntilItCanBeMerged` (`internal/p2p`) |
+| [KN5](bugs/KN5-validator-loses-evidence-and-transcripts.md) | A validator lost evidence in a crash, and never replaced a damaged transcript | fixed | `TestValidConflictsAreStoredWithoutARound` (`internal/node`), `TestValidatorFetchesADamagedTranscriptAgain` (`internal/historysync`) |
