@@ -238,7 +238,7 @@ func TestSDKsAgreeOnEveryRelationOfTwoChains(t *testing.T) {
 	}
 	var violation error
 	knownCount := 0
-	for _, start := range []string{"", "r", "x", "rrrr", "xrrrr", "h"} {
+	for _, start := range []string{"", "r", "x", "xrr", "rrrr", "xrrrr", "h"} {
 		for _, end := range []string{"", "R", "U", "Rh", "RR", "hr"} {
 			served := buildChain(start + end + "e")
 			url := startNode(t, served).URL
@@ -259,7 +259,7 @@ func TestSDKsAgreeOnEveryRelationOfTwoChains(t *testing.T) {
 	}
 	requireAgreement(t, cases, answers)
 	knownbug.ExpectFailure(t, "KN10", violation)
-	knownbug.ExpectAtMost(t, "KN10", "the number of wrong relations", knownCount, 7)
+	knownbug.ExpectAtMost(t, "KN10", "the number of wrong relations", knownCount, 5)
 }
 
 func TestSDKsAgreeWithTheAPIOnRandomQuestions(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -129,5 +130,27 @@ func BenchmarkViewReads(b *testing.B) {
 			})
 		}
 		view.Close()
+	}
+}
+
+// BenchmarkFirstReadOfARound shows the cost of the checkpoint's write, which precedes the first read of each round.
+func BenchmarkFirstReadOfARound(b *testing.B) {
+	for _, name := range []string{"no file", "checkpoint file"} {
+		b.Run(name, func(b *testing.B) {
+			network, options := apitest.NewNetwork(120, 400, genesisTime), client.Options{}
+			if name != "no file" {
+				options.CheckpointFile = filepath.Join(b.TempDir(), "checkpoint.json")
+			}
+			node := startNode(b, network)
+			oracle := newClient(b, network, options, node.URL)
+			for b.Loop() {
+				b.StopTimer()
+				network.AddRounds(1)
+				node.Sync(b)
+				b.StartTimer()
+				_, err := oracle.GetPrice(b.Context(), "BTC-USD")
+				require.NoError(b, err)
+			}
+		})
 	}
 }

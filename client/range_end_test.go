@@ -70,6 +70,11 @@ func TestRangeContinuesAtTheEndpointThatHasItsRounds(t *testing.T) {
 	network.AddRounds(10)
 	late, complete := network.StartNode(t, apitest.NodeOptions{FirstRound: 8}), startNode(t, network).URL
 	late.Backfill(t)
+	from := time.UnixMilli(network.Rounds[8].Header.TimestampMs)
+	lateClient := newClient(t, network, client.Options{}, late.URL)
+	entries, err := collectRows(lateClient.ReadPriceHistory(newContext(t), "BTC-USD", from, getTime(1e9)))
+	require.NoError(t, err)
+	require.Len(t, entries, 7, "the range starts at the endpoint's first round")
 	for name, read := range rangeReads {
 		for _, first := range []string{lagging, late.URL} {
 			oracle := newClient(t, network, newOptionsWithCheckpoint(t, network), first, complete)

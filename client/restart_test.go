@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -373,5 +374,31 @@ func TestSubscriptionResumesAfterAnUncertifiedRivalBase(t *testing.T) {
 		require.Equal(t, &client.TruncatedError{BaseRound: 4, Restart: 10, LostRound: 5}, err)
 		require.NoError(t, oracle.AcknowledgeTruncation(10))
 		requireRoundsFrom(t, network, subscription, 10)
+	})
+}
+
+func TestRunningClientFindsAForkBeforeTheBaseOfARestart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		followed, served := buildChain("rrrr"), buildChain("xR")
+		current := newMemoryHost(followed)
+		oracle := newMemoryClient(t, followed, client.Options{}, func(r *http.Request) (*http.Response, error) { return current(r) })
+		for round := uint64(1); round <= 6; round++ {
+			requireAuthenticPrice(t, followed, oracle, pastReads["round"], round)
+		}
+		current = newMemoryHost(served)
+		_, err := oracle.GetLatestRound(t.Context())
+		requireFork(t, served, err)
+	})
+}
+
+func TestRestartFromARoundThatWasDroppedBeforeIsATruncation(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		options, served := newOptionsWithCheckpoint(t, buildChain("rRr")), buildChain("rrr").AddRestart(40, true)
+		options.OnTruncation = func(*client.TruncatedError) {}
+		oracle := newMemoryClient(t, served, options, newMemoryHost(served))
+		requireLatestRound(t, oracle, 44)
+		require.Equal(t, &client.TruncatedError{BaseRound: 5, Restart: 40, LostRound: 21}, oracle.GetTruncation())
 	})
 }

@@ -81,9 +81,16 @@ func (c *Client) FindRoundAfter(ctx context.Context, at time.Time) (round uint64
 		return end.newest.Round + 1, end.isFinal, end.err
 	}
 	timeMs := at.UnixMilli() - 1
-	rounds, err := readRoundsAround(ctx, c, timeMs, func(ctx context.Context, e *apiclient.Client, query string) ([]pairResult, error) {
+	fetchRange := func(ctx context.Context, e *apiclient.Client, query string) ([]pairResult, error) {
 		return c.fetchPairResults(ctx, e, c.genesis.Committee.Pairs[0], query, 2)
-	})
+	}
+	rounds, err := readRoundsAround(ctx, c, timeMs, fetchRange)
+	if errors.Is(err, ErrPruned) {
+		// Timestamps increase, so a round at exactly that time needs no predecessor.
+		if exact, _ := readRoundsAround(ctx, c, timeMs+1, fetchRange); len(exact) > 0 && exact[0].header.TimestampMs == timeMs+1 {
+			return exact[0].header.Round, true, nil
+		}
+	}
 	switch {
 	case err != nil:
 		return 0, false, err

@@ -11,3 +11,5 @@
 | Three other tests of `series.test.ts` | Their mocks omitted `reaches_end`, or served rounds after their latest one, as no node does | The mocks are corrected, and the assertions remain |
 | "the requests that one stream event causes ...", "a slow endpoint holds back ..." (`isolation.test.ts`) | Their margins were below the time of a few pairings on a loaded core (RV11) | The first has five times its delays. The second has a timeout of 5 s, and a second request that never ends |
 | `TestUncertifiedBaseIsUnknownUntilItsCertificateArrives`, and the model's last prices, times and candles (`internal/store`) | They required `unknown` for a last price at an uncertified base (CL605), and from 1 ms after a base (CL609), and a complete candle around one (HI603) | They require the parent's last price and an incomplete candle, and check the times on both sides of one period |
+| `TestOnlyARestartBeforeTheCheckpointIsATruncation` (`chain/trust`) | It required a truncation for a certified rival of the checkpoint's parent, which is KN10 | That case requires the fork alarm |
+| `TestReadersReportStaleValuesAndOtherNetworks` (`internal/cli`) | It required status 0 from `oracle watch --count 1` for a stale latest round, unlike every other command | The same output, and the error |

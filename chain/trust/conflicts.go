@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,12 +112,37 @@ func (v *Verifier) FindTruncation(
 	if truncation == nil || truncation.BaseRound == 0 || first.PreviousHash == trusted.PreviousHash {
 		return truncation, nil
 	}
-	// A base without its own certificate may be a rival of the reader's round with that number, and its results are unknown in any case.
-	base, err := source.GetFirstHeader(ctx, truncation.BaseRound)
-	if err == nil && base.Hash() == first.PreviousHash && base.Certificate.Kind == chain.Restart {
+	return truncation, cmp.Or(v.compareBase(ctx, source, trusted, first, truncation), ctx.Err())
+}
+
+// compareBase checks that the parent of first, from which a restart continues, is also an ancestor of the dropped header lost.
+// It raises the fork alarm if the reader knows another header in its place, and otherwise may widen truncation.
+func (v *Verifier) compareBase(
+	ctx context.Context, source Source, lost *chain.Header, first *chain.CertifiedHeader, truncation *TruncatedError,
+) error {
+	base, _ := source.GetFirstHeader(ctx, truncation.BaseRound)
+	own, isKnown := v.checkpointHeaders.Get(first.Height - 2)
+	switch root := v.GetCheckpoint(); {
+	case base == nil || base.Hash() != first.PreviousHash:
+		return nil
+	case base.Certificate.Kind == chain.Restart:
+		// It may be a rival of the reader's round with that number, and its results are unknown in any case.
 		truncation.BaseRound = base.PreviousRound
+		return nil
+	case lost.Supersedes(&base.Header):
+		return nil // The later restart has returned to a round that an earlier one had dropped.
+	case !isKnown && root.Header.Hash() == lost.Hash():
+		own = *root.GetCertifiedHeader()
+	case !isKnown:
+		return nil
 	}
-	return truncation, ctx.Err()
+	if chain.CheckSameChain(&own.Header, &base.Header) == nil {
+		return nil
+	}
+	if err := v.VerifyCertificate(ctx, source, base); err != nil {
+		return err
+	}
+	return v.RaiseFork(ctx, source, &ForkError{Trusted: own, Conflicting: *base})
 }
 
 // NewTruncation returns the restart that has dropped lost, if the verified header first follows that restart, or replaces lost

@@ -76,6 +76,8 @@ type Verifier struct {
 	ancestors *lru.Cache[ancestorKey, struct{}]
 	// format1Headers holds accepted headers by height, because format 1 shows a fork only between neighbors.
 	format1Headers *lru.Cache[uint64, chain.CertifiedHeader]
+	// checkpointHeaders holds the earlier checkpoints of the current chain by height.
+	checkpointHeaders *lru.Cache[uint64, chain.CertifiedHeader]
 	// linkedHeaders holds the hashes that LinkFormat1Headers has proven.
 	linkedHeaders sync.Map
 }
@@ -99,6 +101,7 @@ func NewVerifier(options Options) *Verifier {
 	v.certificates, _ = lru.New[chain.Hash, chain.Certificate](cachedHeaderCount)
 	v.ancestors, _ = lru.New[ancestorKey, struct{}](cachedHeaderCount)
 	v.format1Headers, _ = lru.New[uint64, chain.CertifiedHeader](cachedHeaderCount)
+	v.checkpointHeaders, _ = lru.New[uint64, chain.CertifiedHeader](cachedHeaderCount)
 	v.truncations.Store(&TruncationLog{})
 	v.storeCheckpoint(*options.Root)
 	return v
@@ -227,6 +230,11 @@ func (v *Verifier) replaceCheckpoint(root *Checkpoint, next Checkpoint) (isRepla
 	}
 	if next.Header.FormatVersion == chain.Format1 {
 		v.format1Headers.Add(next.Header.Height, *next.GetCertifiedHeader())
+	}
+	if next.Truncation != nil {
+		v.checkpointHeaders.Purge()
+	} else if root.Header.Round > 0 {
+		v.checkpointHeaders.Add(root.Header.Height, *root.GetCertifiedHeader())
 	}
 	next.Truncation = v.logTruncation(next.Truncation)
 	v.storeCheckpoint(next)

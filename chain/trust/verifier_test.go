@@ -217,7 +217,8 @@ func TestOnlyARestartBeforeTheCheckpointIsATruncation(t *testing.T) {
 		restarted.Restart(12)
 		restarted.addRounds(8, chaintest.Options{})
 		verifier := newVerifier(t, newChain(7), 1)
-		if err := restarted.verifyHeaders(verifier, restarted.getLatest()); baseRound >= 7 {
+		// The checkpoint names its parent, so it also exposes another round 6.
+		if err := restarted.verifyHeaders(verifier, restarted.getLatest()); baseRound >= 6 {
 			require.ErrorIs(t, err, trust.ErrFork, "base %d", baseRound)
 			continue
 		}

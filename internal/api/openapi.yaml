@@ -510,7 +510,7 @@ components:
         round: {type: integer}
         timestamp_ms: {type: integer, format: int64}
         previous_timestamp_ms: {type: integer, format: int64}
-        pair_ids: {type: array, description: The permanent ID of each distinct requested pair, items: {type: integer}}
+        pair_ids: {type: array, description: "The permanent ID of each requested pair, in the same order", items: {type: integer}}
         update: {type: string, pattern: "^0x[0-9a-f]*$", description: "The argument of updatePrices, provePrice and provePriceAfter"}
         calldata: {type: string, pattern: "^0x[0-9a-f]*$", description: The input of a transaction that calls updatePrices}
         stale: {type: boolean, description: Present for the latest round}

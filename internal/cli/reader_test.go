@@ -101,7 +101,7 @@ func TestReadersReportStaleValuesAndOtherNetworks(t *testing.T) {
 	f.requireOutput("price BTC-USD", client.ErrStale, "BTC-USD 100", "STALE")
 	f.requireOutput("price BTC-USD --json", client.ErrStale, `"price":"100"`, `"stale":true,"error":{"code":"stale"`)
 	f.requireOutput("average BTC-USD --window 3s", client.ErrStale, "rounds 4 to 4 STALE")
-	f.requireOutput("watch --count 1", nil, "STALE 1/2 pairs priced 3/4 members counted")
+	f.requireOutput("watch --count 1", client.ErrStale, "STALE 1/2 pairs priced 3/4 members counted")
 
 	f.genesisFile = newReaderFixture(t, time.Now()).genesisFile
 	f.requireOutput("price BTC-USD --json", client.ErrUnverifiable, `"code":"unverifiable"`)

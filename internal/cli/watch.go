@@ -96,6 +96,10 @@ func (o *watchOptions) watchRounds(ctx context.Context, oracle *client.Client, o
 		if err := o.printRound(output, snapshot, isStale); err != nil && ctx.Err() == nil {
 			return err
 		}
+		// Past rounds are stale as a matter of course, but a run from the latest round must not end on one with status 0.
+		if isStale && o.from == 0 && index+1 == o.count {
+			return stale
+		}
 	}
 	return nil
 }

@@ -12,6 +12,8 @@
 | US608 | `oracle history` by time omitted the gap at its end | The end time became the last published round | The command also covers the rounds that were due in the range |
 | US609 | A misspelled pair was `unavailable`, or an empty list | The node's refusal is unsigned | The committees confirm it |
 
+Two leads of the same testers are fixed with them. `oracle watch --count 1` exited with 0 after a stale latest round, and Go's history was `pruned` if it began exactly at an endpoint's first round.
+
 **The rule.** A range ends without an error only at a later round, or at a current latest round. Two other rules were rejected. To require a later round always, as an average does, fails every range that ends at `now`.
 To fail only at a stale round leaves up to 75 s in which a window that has ended silently lacks rounds. So a window that has ended also fails if a round that was due in it is over 5 s late.
 

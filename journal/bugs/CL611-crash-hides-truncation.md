@@ -11,3 +11,4 @@
 **Fix.** The client writes the file before it returns a newer round. The TypeScript README's engine now does so too. See [the state of truncations](../truncation-state.md).
 
 **Cost.** One durable write per round, on the path of the first read of that round. A read waits at most 250 ms for it, and not at all after a slow or failed write.
+`BenchmarkFirstReadOfARound` (120 members, 400 pairs) took 14.4, 20.6 and 16.1 ms with a file, against 4.4, 4.0 and 4.6 ms without. It ran on four cores of a shared machine with a load average of 60.

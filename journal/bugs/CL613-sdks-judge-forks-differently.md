@@ -4,7 +4,7 @@
 - **Found by:** an independent tester (a model). [CL501](CL501-dropped-handover-in-typescript.md) had already fixed its case, and the generated cases found two more
 - **Test:** `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), which `npm run test:agreement` also runs with TypeScript
 
-**The cases.** A string of steps describes a chain: rounds, rival rounds, handovers, and restarts from certified and uncertified bases. The test pairs 8 checkpoints with 36 served chains, each on a real API.
+**The cases.** A string of steps describes a chain: rounds, rival rounds, handovers, and restarts from certified and uncertified bases. The test pairs 8 checkpoints with 42 served chains, each on a real API.
 A model that sees both whole chains gives the expected answer, and TypeScript must answer exactly as Go does.
 
 | Checkpoint | Served chain | Go | TypeScript before |

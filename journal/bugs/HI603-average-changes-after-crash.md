@@ -7,4 +7,7 @@
 **Cause.** Both answers named the gap as `unknown`, but were documented as final.
 
 **Fix.** Such a candle is not `complete`, so the SDKs also ask the other endpoints for it, and such an average has `provisional`. The SDKs' averages already failed with their gap.
-A JSON stream still omits the base, which the next round's `previous_round` shows. **Cost:** a candle whose base never gets a certificate stays incomplete.
+A JSON stream still omits the base, which the next round's `previous_round` shows.
+No node can give the later answer before the certificate arrives, so the two answers still differ. [Endorsements](CO605-served-round-lost-with-one-disk.md) make such a base rare.
+
+**Cost:** a candle whose base never gets a certificate stays incomplete.

@@ -2,12 +2,13 @@
 
 - **State:** partly fixed
 - **Found by:** a model that reviewed the history proofs, by reading. The generated cases of [CL613](CL613-sdks-judge-forks-differently.md) now show it
-- **Test:** `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), an expected failure in 7 of 288 cases
+- **Test:** `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), an expected failure in 5 of 336 cases
 
 **Symptom.** The served chain has replaced the reader's round N, and then restarts from its own round N across the reader's checkpoint. The SDKs report a truncation after N, although the reader's round N was dropped too, or the two are a fork.
 
 **Fixed.** If that base has no certificate of its own, which needs no faulty member, the range now includes it.
+If it is certified, both SDKs raise the fork alarm when it contradicts the checkpoint, or one of the last 4,096 rounds that the process has followed (`TestRunningClientFindsAForkBeforeTheBaseOfARestart`).
 
-**Open.** If it is certified, a third of the weight has signed both, and the SDKs should raise the fork alarm. A checkpoint holds only the root of its history, and no endpoint proves a leaf under a dropped header.
-A frontier in the checkpoint would not suffice, because the base usually lies inside one of its peaks. The fix to try is to keep the last leaves in `FILE.state`, or to walk the endpoint's orphans down from the checkpoint.
+**Open.** A process that starts from a checkpoint, or that has skipped the base's height, still reports a truncation. A checkpoint holds only the root of its history, and no endpoint proves a leaf under a dropped header.
+A frontier in the checkpoint would not suffice, because the base usually lies inside one of its peaks. Orphans do not help, because a node of the other branch never had those rounds. The fix to try is to store the last leaves with each checkpoint.
 By reading, an uncertified rival base that is a handover still raises the fork alarm, and not a truncation.

@@ -314,3 +314,14 @@ test("a latest read waits for the slower node of a load balancer", { timeout }, 
   const client = await resumeClient(context, restartedChain, [await startMockNode(context, restartedChain, { selectBackend })]);
   assert.equal((await client.getLatestRound()).round, 14);
 });
+
+test("a running client finds a fork before the base of a restart", { timeout }, async (context) => {
+  const rival = signRound(round1, 2, firstCommittee, { price: "999" });
+  const forkedChain = [round1, rival, ...extendChain(rival, firstCommittee, [[9, restart]])];
+  let served = lostChain;
+  const { client } = createClient([await startMockNode(context, lostChain, { selectBackend: () => served })], setClock(5));
+  await client.getLatestRound();
+  await client.getRound(2);
+  served = forkedChain;
+  await assert.rejects(client.getLatestRound(), ForkError);
+});

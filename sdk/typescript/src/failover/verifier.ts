@@ -361,7 +361,10 @@ export class Verifier {
     return this.trust.raiseFork(trusted, next.header, reason);
   }
 
-  /** A base without its own certificate may be a rival of the client's round with that number, so it counts as dropped too. */
+  /**
+   * A base without its own certificate may be a rival of the client's round with that number, so it counts as dropped too.
+   * Throws ForkError if the base is certified, and the client knows another header in its place.
+   */
   async #createTruncation(lost: TrustedHeader, first: TrustedHeader, restart: number, source: Source): Promise<TruncatedError> {
     const { previous_round: from, previous_hash: hash } = first;
     const base =
@@ -369,8 +372,16 @@ export class Verifier {
         ? await routes.fetchFirstHeader(source, { from, pairs: this.probePairs, proof: "true" }).catch(ignoreEndpointError)
         : undefined;
     source.signal?.throwIfAborted();
-    const isDropped = base !== undefined && hashHeader(base) === hash && isUncertified(base);
-    return new TruncatedError(isDropped ? base.previous_round : from, restart, lost.round);
+    if (base?.hash !== hash || hashHeader(base) !== hash) return new TruncatedError(from, restart, lost.round);
+    if (isUncertified(base)) return new TruncatedError(base.previous_round, restart, lost.round);
+
+    const { anchor } = this.trust;
+    const leaf = anchor.header === lost ? anchor.findLeaf(getLeafIndex(base)) : undefined;
+    const reason = findContradiction(lost, base) ?? (leaf && !matchLeaf(base, leaf) ? OTHER_LEAF_REASON : undefined);
+    // A later restart may return to a round that an earlier one had dropped.
+    if (reason === undefined || lost.incarnation > base.round) return new TruncatedError(from, restart, lost.round);
+    await this.certificates.verifyFinal(base, source);
+    return this.trust.raiseFork(lost, base, reason);
   }
 
   /** Returns the first header from round `from` on in the chain of `anchor`, verified. */
