@@ -50,14 +50,19 @@ groups:
           summary: A pair loses its price if another tenth of the weight stops reporting it. Run oracle members.
 
       - alert: OraclePairsUnpriced
-        # A validator uses its own trading hours, and a gateway the certified reason.
-        expr: |
-          oracle_no_price_open_pairs > 0
-            or max without (reason) (oracle_pair_no_price{reason!="market_closed"}) unless ignoring (pair) oracle_no_price_open_pairs
+        # A validator also uses its own trading hours.
+        expr: oracle_pair_unbounded unless ignoring (pair) oracle_no_price_open_pairs == 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: There is no price for {{ or $labels.pair "some pairs whose market is open" }}. Run oracle members.
+          summary: "{{ $labels.pair }} has neither a price nor bounds. Run oracle members."
+
+      - alert: OraclePairNotFirm
+        expr: max without (reason) (oracle_pair_no_price{reason!="market_closed"}) unless ignoring (pair) oracle_no_price_open_pairs == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }} has had no firm price for 15 minutes. Run oracle members."
 
       - alert: OracleNotVoting
         expr: oracle_not_voting == 1

@@ -45,6 +45,12 @@ tests:
       - {series: 'oracle_feed_closed_pairs{instance="good"}', values: 80x30}
       - {series: 'oracle_feed_closed_pairs{instance="bad"}', values: 80x30}
       - {series: 'oracle_pair_no_price{instance="good", pair="EUR-USD"}', values: 1x30}
+      - {series: 'oracle_pair_unbounded{instance="good", pair="EUR-USD"}', values: 1x30}
+      - {series: 'oracle_pair_unbounded{instance="bad", pair="BTC-USD"}', values: 1x30}
+      - {series: 'oracle_pair_unbounded{instance="local-holiday", pair="BTC-USD"}', values: 1x30}
+      - {series: 'oracle_pair_unbounded{instance="gateway", pair="BTC-USD"}', values: 1x30}
+      - {series: 'oracle_pair_no_price{instance="thin", pair="BTC-USD", reason="too_uncertain"}', values: 1x30}
+      - {series: 'oracle_no_price_open_pairs{instance="thin"}', values: 1x30}
       - {series: 'oracle_no_price_open_pairs{instance="good"}', values: 0x30}
       - {series: 'oracle_no_price_open_pairs{instance="bad"}', values: 1x30}
       - {series: 'oracle_no_price_pairs{instance="local-holiday"}', values: 1x30}
@@ -111,6 +117,8 @@ tests:
           - {labels: '{alertname="OraclePairsUnpriced", instance="bad"}', value: 1}
           - {labels: '{alertname="OraclePairsUnpriced", instance="gateway"}', value: 1}
           - {labels: '{alertname="OraclePairsUnpriced", instance="local-holiday"}', value: 1}
+          - {labels: '{alertname="OraclePairNotFirm", instance="thin"}', value: 1}
+          - {labels: '{alertname="OraclePairNotFirm", instance="gateway"}', value: 1}
           - {labels: '{alertname="OracleNoRound", instance="empty"}', value: 1}
           - {labels: '{alertname="OracleNotVoting", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleSourcePolicyInvalid", instance="bad"}', value: 1}
@@ -126,6 +134,7 @@ tests:
       - {series: 'oracle_pair_no_price{instance="gateway", pair="EUR-USD", reason="market_closed"}', values: 1x4}
       - {series: 'oracle_pair_no_price{instance="gateway", pair="BTC-USD", reason="no_sources"}', values: 1 stale 1 stale 1}
       - {series: 'oracle_pair_no_price{instance="gateway", pair="BTC-USD", reason="too_uncertain"}', values: _ 1 stale 1 stale}
+      - {series: 'oracle_pair_unbounded{instance="gateway", pair="BTC-USD"}', values: 1x4}
     promql_expr_test:
       - expr: count by (pair) (ALERTS{alertname="OraclePairsUnpriced", alertstate="firing"})
         eval_time: 4m

@@ -46,21 +46,28 @@ func newCandlesCommand() *cobra.Command {
 	reader.register(command)
 	options.registerFlags(command)
 	command.Flags().DurationVar(&options.interval, "interval", time.Hour, "the length of a candle")
-	command.Flags().Var(&options.from, "from", "the start of the first candle (default: the last 24 intervals, aligned to UTC)")
+	command.Flags().Var(&options.from, "from", "the start of the first candle (default: the last 24 intervals, aligned to UTC and to Mondays)")
 	command.Flags().Var(&options.to, "to", "the end of the last candle, exclusive (default: that of the current interval)")
 	return command
 }
 
+// findCandleBoundary returns the first boundary from timeMs on. Whole weeks start on a Monday, and the Unix epoch is a Thursday.
+func findCandleBoundary(timeMs, intervalMs int64) time.Time {
+	const dayMs = 24 * 60 * 60 * 1000
+	var offsetMs int64
+	if intervalMs%(7*dayMs) == 0 {
+		offsetMs = 3 * dayMs
+	}
+	return time.UnixMilli((timeMs+offsetMs+intervalMs-1)/intervalMs*intervalMs - offsetMs)
+}
+
 func (o *candleOptions) printCandles(ctx context.Context, oracle *client.Client) error {
 	from, to, intervalMs := o.from.Time, o.to.Time, o.interval.Milliseconds()
-	roundUp := func(timeMs int64) time.Time {
-		return time.UnixMilli((timeMs + intervalMs - 1) / intervalMs * intervalMs)
-	}
 	if to.IsZero() {
-		to = roundUp(time.Now().UnixMilli() + 1)
+		to = findCandleBoundary(time.Now().UnixMilli()+1, intervalMs)
 	}
 	if from.IsZero() {
-		from = roundUp(to.UnixMilli()).Add(-defaultCandleCount * o.interval)
+		from = findCandleBoundary(to.UnixMilli(), intervalMs).Add(-defaultCandleCount * o.interval)
 	}
 	read := oracle.ReadCandles
 	if o.isUnverified {

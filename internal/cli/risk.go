@@ -65,6 +65,10 @@ func printRisk(output io.Writer, report *risk.Report) error {
 		fmt.Fprintf(table, "\nNo member reports %s: no price, spare weight -%d\n",
 			summarizeNames(report.UnreportedPairs), report.QuorumWeight)
 	}
+	if len(report.UncertainPairs) > 0 {
+		fmt.Fprintf(table, "\nNo firm price in the last round, because the reports are too uncertain: %s\n",
+			summarizeNames(report.UncertainPairs))
+	}
 	fmt.Fprintf(table, "\nLeast spare weight in the last %d rounds (a price needs %d of %d)\n\n",
 		report.RoundCount, report.QuorumWeight, report.TotalWeight)
 	fmt.Fprintln(table, "PAIR\tSPARE\tROUND\tABSTAINING")

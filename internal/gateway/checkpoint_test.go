@@ -74,6 +74,7 @@ func TestGatewayExportsUnpricedPairs(t *testing.T) {
 	gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL).start()
 	gateway.waitForResponse("/metrics", http.StatusOK, "\noracle_no_price_pairs 1\n")
 	gateway.waitForResponse("/metrics", http.StatusOK, `oracle_pair_no_price{pair="BTC-USD",reason="no_sources"} 1`)
+	gateway.waitForResponse("/metrics", http.StatusOK, `oracle_pair_unbounded{pair="BTC-USD"} 1`)
 }
 
 func TestGatewayServesTheRoundOfItsCheckpointAndAuditsTheNext(t *testing.T) {

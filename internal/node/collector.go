@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
@@ -39,11 +40,14 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 	emitGauge("oracle_view", "The view in progress.", float64(status.View))
 	emitGauge("oracle_connected_weight", "Weight of the members that have answered recently, this one included.",
 		float64(connectivity.connectedWeight))
-	emitGauge("oracle_needed_weight", "Weight that must still connect for a quorum.", float64(connectivity.neededWeight))
-	for _, member := range connectivity.missingMembers {
-		emit(prometheus.GaugeValue, "oracle_missing_member_weight", "Weight of a member that has not answered recently.",
+	votingWeight, quorumWeight := totalWeight, status.Committee.QuorumWeight()
+	for _, member := range listNonVotingMembers(&status.Status, &connectivity) {
+		votingWeight -= member.Weight
+		emit(prometheus.GaugeValue, "oracle_missing_member_weight", "Weight of a member that has not answered recently, or cannot vote.",
 			float64(member.Weight), prometheus.Labels{"member": member.Name})
 	}
+	emitGauge("oracle_needed_weight", "Weight that must still connect and be able to vote for a quorum.",
+		float64(quorumWeight-min(votingWeight, quorumWeight)))
 	emitGauge("oracle_not_voting", "1 while this member does not vote; /v1/status has the wait_reason.",
 		convertFlag(status.MemberIndex >= 0 && status.WaitReason != "" || d.explainSignerWait() != ""))
 	emitGauge("oracle_fence_round", "The last round that an earlier process of this key may have signed.", float64(status.Fence))
@@ -58,7 +62,7 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 	emitGauge("oracle_total_weight", "Weight of the committee.", float64(totalWeight))
 	emitGauge("oracle_quorum_margin_ratio",
 		"Share of the total weight that can stop voting before the quorum is lost; negative without a quorum.",
-		(float64(sumVotingWeight(&status.Status, &connectivity))-float64(status.Committee.QuorumWeight()))/float64(totalWeight))
+		(float64(votingWeight)-float64(quorumWeight))/float64(totalWeight))
 	emitGauge("oracle_clock_offset_seconds", "The local wall clock minus the weighted median of the members' clocks.",
 		status.ClockOffset.Seconds())
 	emitGauge("oracle_quorum_round_trip_seconds", "The unit of all timeouts: the round trip within which a quorum answers.",
@@ -79,14 +83,15 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 	}
 }
 
-func sumVotingWeight(status *replica.Status, connectivity *connectivity) uint64 {
-	weight := connectivity.connectedWeight
+// listNonVotingMembers returns the missing members, and the connected ones that cannot vote.
+func listNonVotingMembers(status *replica.Status, connectivity *connectivity) []*chain.Member {
+	members := slices.Clone(connectivity.missingMembers)
 	for index := range status.NonVoting.All() {
-		if member := &status.Committee.Members[index]; !slices.Contains(connectivity.missingMembers, member) {
-			weight -= member.Weight
+		if member := &status.Committee.Members[index]; !slices.Contains(members, member) {
+			members = append(members, member)
 		}
 	}
-	return weight
+	return members
 }
 
 func convertFlag(isSet bool) float64 {

@@ -57,7 +57,8 @@ func TestStatusAndMetricsShowTheFenceAndALostLog(t *testing.T) {
 		`"incarnation":3,"restart_round":9,"fence_round":7,"is_fenced":true,"lost_through_round":8,"needs_data_loss_acceptance":true`)
 	for _, line := range []string{
 		"oracle_fence_round 7", "oracle_lost_through_round 8", "oracle_needs_data_loss_acceptance 1",
-		"oracle_fenced_weight 2", "oracle_quorum_margin_ratio -0.75",
+		"oracle_fenced_weight 2", "oracle_quorum_margin_ratio -0.75", "oracle_needed_weight 3",
+		`oracle_missing_member_weight{member="member-1"} 1`,
 	} {
 		f.waitForMetric(line)
 	}

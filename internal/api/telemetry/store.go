@@ -26,6 +26,8 @@ var (
 
 	unpricedCountGauge = describeGauge("oracle_no_price_pairs", "Pairs without a price in the newest round.")
 	unpricedPairGauge  = describeGauge("oracle_pair_no_price", "1 for each pair without a price in the newest round.", "pair", "reason")
+	unboundedPairGauge = describeGauge("oracle_pair_unbounded",
+		"1 for each pair that has neither a price nor both bounds in the newest round, unless its market is closed.", "pair")
 	spareWeightGauge   = describeGauge("oracle_pair_spare_weight_min_ratio",
 		"Share of the total weight that can stop reporting before a pair that the newest round prices has no price.")
 )
@@ -74,6 +76,9 @@ func (s gaugeSink) emitPairGauges(committee *chain.Committee, results []chain.Re
 		}
 		unpricedCount++
 		s.emitGauge(unpricedPairGauge, 1, committee.Pairs[index], result.Reason.String())
+		if !result.HasBounds() && result.Reason != chain.MarketClosed {
+			s.emitGauge(unboundedPairGauge, 1, committee.Pairs[index])
+		}
 	}
 
 	s.emitGauge(unpricedCountGauge, float64(unpricedCount))

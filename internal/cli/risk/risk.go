@@ -25,6 +25,8 @@ type Report struct {
 	Pairs []Pair `json:"pairs"`
 	// UnreportedPairs have no report in any round: their market is closed, or nobody has a source.
 	UnreportedPairs []string `json:"unreported_pairs"`
+	// UncertainPairs have an estimate but no firm price in the last round.
+	UncertainPairs []string `json:"uncertain_pairs"`
 	// Groups are ordered by decreasing weight.
 	Groups []Group `json:"groups"`
 }
@@ -43,9 +45,14 @@ type Pair struct {
 func Analyze(committee *chain.Committee, rounds []Round) *Report {
 	report := &Report{
 		RoundCount: len(rounds), TotalWeight: committee.TotalWeight(), QuorumWeight: committee.QuorumWeight(),
-		Pairs: []Pair{}, UnreportedPairs: []string{}, Groups: findGroups(committee, rounds),
+		Pairs: []Pair{}, UnreportedPairs: []string{}, UncertainPairs: []string{}, Groups: findGroups(committee, rounds),
 	}
 	for index, name := range committee.Pairs {
+		if len(rounds) > 0 {
+			if result := rounds[len(rounds)-1].Results[index]; result.HasQuorum() && !result.IsPriced() {
+				report.UncertainPairs = append(report.UncertainPairs, name)
+			}
+		}
 		if pair, isReported := measurePair(committee, rounds, index); isReported {
 			report.Pairs = append(report.Pairs, pair)
 		} else {

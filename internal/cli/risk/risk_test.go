@@ -89,3 +89,13 @@ func TestPairOnWhichEveryMemberHasJustAbstainedComesFirst(t *testing.T) {
 	everyMember := listNames(committee, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
 	require.Equal(t, Pair{Name: committee.Pairs[3], Round: 10, SpareWeight: -7, AbstainingMembers: everyMember}, report.Pairs[0])
 }
+
+func TestPairWhoseReportsDisagreeIsUncertain(t *testing.T) {
+	committee, report := analyzeRounds(func(_, member, pair int, price chain.Price) chain.Price {
+		if pair == 2 {
+			return price + chain.Price(member)*1_000_000
+		}
+		return price
+	})
+	require.Equal(t, committee.Pairs[2:3], report.UncertainPairs)
+}
