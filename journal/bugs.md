@@ -50,6 +50,14 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`) |
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | open | the expected failure `TestKnownLogThatAPowerLossDestroysKeepsItsMemberOut` (`internal/protocol/scenarios/recovery`) |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | open | the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
+| [SC2](bugs/SC2-backlog-under-attack.md) | A Byzantine third causes a backlog at 1 s | open | the expected failure of KP15 |
+| [SC3](bugs/SC3-catch-up-delays-everyone.md) | A catch-up of a fifth of the members at 4,000 pairs delays every round | open | None yet |
+| [ST601](bugs/ST601-resumed-subscribers-never-catch-up.md) | After one reconnection, most of 10,000 subscribers never catch up | open | None yet |
+| [ST602](bugs/ST602-history-pages-time-out.md) | At 16,384 pairs, verified history times out at a validator | open | None yet |
+| [ST603](bugs/ST603-backfill-from-a-validator-stalls.md) | At 16,384 pairs, a gateway's backfill from a validator stalls | open | None yet |
+| [ST604](bugs/ST604-missing-transcript-causes-scans.md) | One missing transcript makes a gateway read its later history again and again | open | None yet |
+| [ST605](bugs/ST605-idle-connections-exhaust-files.md) | Idle connections stop a node that has few file descriptors | open | None yet |
+| [DA600](bugs/DA600-dashboard.md) | The dashboard shows an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | open | None yet |
 
 ## Assumptions
 
@@ -677,3 +685,10 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP608](bugs/OP608-damaged-orphan-hides-all.md) | One damaged orphan file hid the others | fixed | `TestDamagedOrphanHidesNoOther` (`internal/store`) |
 | [OP613](bugs/OP613-unreadable-directory-prevents-a-start.md) | An unreadable directory or address file prevented a start | fixed | `TestUnreadableDirectoriesPreventNoStart` (`internal/store`), `TestUnreadableAddressFileIsKeptUntilItCanBeMerged` (`internal/p2p`) |
 | [KN5](bugs/KN5-validator-loses-evidence-and-transcripts.md) | A validator lost evidence in a crash, and never replaced a damaged transcript | fixed | `TestValidConflictsAreStoredWithoutARound` (`internal/node`), `TestValidatorFetchesADamagedTranscriptAgain` (`internal/historysync`) |
+| [US604](bugs/US604-unpriced-alert-is-always-active.md) | A critical alert was always active on a healthy network, without a `pair` label | fixed | `deploy/alerts_test.yml`, `TestGatewayExportsUnpricedPairs` (`internal/gateway`) |
+| [US605](bugs/US605-members-omits-uncertain-pairs.md) | `oracle members` did not show the pairs that are `too_uncertain` | fixed | `TestPairWhoseReportsDisagreeIsUncertain` (`internal/cli/risk`) |
+| [US606](bugs/US606-quorum-alert-names-nobody.md) | After lost logs, `OracleQuorumLost` named no member | fixed | `TestStatusAndMetricsShowTheFenceAndALostLog` (`internal/node`) |
+| [US607](bugs/US607-pause-as-clock-offset.md) | A pause was reported as a wrong clock | fixed | `TestPauseIsNoClockOffset` (`internal/protocol/replica`) |
+| [PU15](bugs/PU15-weekly-candles-start-on-thursday.md) | Weekly candles started on Thursday | fixed | `TestWeeklyCandlesStartOnMonday` (`internal/cli`) |
+| [KN23](ci-order.md) | The documented main job failed at its start, because the lab wrote a key that the old release refuses | fixed | `make upgrade-from-9cdf2d5 lab-upgrade` |
+| [US610](../CHANGELOG.md) | The changelog omitted the changed signatures of package `chain` | fixed | None: it is text |

@@ -46,7 +46,7 @@ func newCandlesCommand() *cobra.Command {
 	reader.register(command)
 	options.registerFlags(command)
 	command.Flags().DurationVar(&options.interval, "interval", time.Hour, "the length of a candle")
-	command.Flags().Var(&options.from, "from", "the start of the first candle (default: the last 24 intervals, aligned to UTC and to Mondays)")
+	command.Flags().Var(&options.from, "from", "the start of the first candle (default: the last 24 intervals, aligned to UTC and Monday)")
 	command.Flags().Var(&options.to, "to", "the end of the last candle, exclusive (default: that of the current interval)")
 	return command
 }

@@ -28,7 +28,7 @@ var (
 	unpricedPairGauge  = describeGauge("oracle_pair_no_price", "1 for each pair without a price in the newest round.", "pair", "reason")
 	unboundedPairGauge = describeGauge("oracle_pair_unbounded",
 		"1 for each pair that has neither a price nor both bounds in the newest round, unless its market is closed.", "pair")
-	spareWeightGauge   = describeGauge("oracle_pair_spare_weight_min_ratio",
+	spareWeightGauge = describeGauge("oracle_pair_spare_weight_min_ratio",
 		"Share of the total weight that can stop reporting before a pair that the newest round prices has no price.")
 )
 
