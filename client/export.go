@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -85,11 +86,32 @@ func (c *Client) fetchOrphan(ctx context.Context, e *apiclient.Client, round uin
 			return recomputeRound(snapshot, &header.Header, transcript)
 		}
 	}
-	parent, err := c.fetchParent(ctx, e, &orphan.Header)
+	parent, err := c.fetchOrphanParent(ctx, e, &orphan.Header)
 	if err != nil {
 		return nil, err
 	}
 	return recomputeRound(snapshot, parent, transcript)
+}
+
+// fetchOrphanParent returns the verified parent of orphan, which is outside the chain unless it is the base of the restart.
+func (c *Client) fetchOrphanParent(ctx context.Context, e *apiclient.Client, orphan *chain.Header) (*chain.Header, error) {
+	var dropped *chain.Round
+	err := e.Get(ctx, "/v1/orphans/"+orphan.PreviousHash.String(), func(response *http.Response) (err error) {
+		dropped, err = apiclient.NewFrameReader(response.Body).ReadRound()
+		return err
+	})
+	if err == nil {
+		return &dropped.Header, trust.MarkUnverifiable(orphan.CheckParent(&dropped.Header))
+	}
+	parent, chainErr := c.fetchParent(ctx, e, orphan)
+	if errors.Is(chainErr, ErrUnverifiable) {
+		// The chain's round of that number is another one, so the endpoint has lost the parent, and has not lied.
+		if apiclient.GetErrorCode(err) == schema.CodeNotFound {
+			err = ErrPruned
+		}
+		return nil, fmt.Errorf("the parent %s of the orphan of round %d: %w", orphan.PreviousHash, orphan.Round, err)
+	}
+	return parent, chainErr
 }
 
 // completeBundle adds audit to bundle, whose anchor is set, with the handovers and committees that an audit from genesis needs.
