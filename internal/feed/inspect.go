@@ -113,6 +113,10 @@ func Probe(ctx context.Context, config Config, options Options, shownPairs, othe
 		return Inspection{}, err
 	}
 	f.SetPairs(slices.Concat(shownPairs, otherPairs))
+	if other := options.RunningFeed; other != nil {
+		f.extendWaits(other.listWaits())
+		defer func() { other.extendWaits(f.listWaits()) }()
+	}
 	var running sync.WaitGroup
 	defer running.Wait()
 	// The feed outlives ctx, because a stream that ends withdraws its quotes.
@@ -126,6 +130,26 @@ func Probe(ctx context.Context, config Config, options Options, shownPairs, othe
 		if inspection, _ := f.Inspect().SelectPairs(shownPairs); ctx.Err() != nil || inspection.isSettled() {
 			return inspection, nil
 		}
+	}
+}
+
+// listWaits returns, for each source, the time before which it must not be requested.
+func (f *Feed) listWaits() (retryTimes []time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, listed := range f.sources {
+		retryTimes = append(retryTimes, listed.history.retryAt)
+	}
+	return retryTimes
+}
+
+// extendWaits applies the listWaits of a feed with the same sources. A stream that is already running keeps its own wait.
+func (f *Feed) extendWaits(retryTimes []time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index, retryAt := range retryTimes {
+		history := &f.sources[index].history
+		history.retryAt = getLater(history.retryAt, retryAt)
 	}
 }
 

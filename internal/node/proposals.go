@@ -32,6 +32,7 @@ func (d *driver) openProposals(h *home.Home) (*proposals.Service, error) {
 		AnnouncementDirectory: filepath.Join(h.DataDirectory, "proposals"),
 		SetDocuments:          func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
 		CheckPairs:            func(ctx context.Context, pairs []string) error { return d.probePairs(ctx, h.Config.Feed, pairs) },
+		IsConnected:           func(peer chain.MemberKey) bool { return d.sources.findSource(peer) != nil },
 		Send: func(peer chain.MemberKey, payload []byte) {
 			if d.isStandby() || d.status.isDuplicate() {
 				return
@@ -50,7 +51,7 @@ func (d *driver) probePairs(ctx context.Context, config feed.Config, pairs []str
 	}
 	ctx, cancel := context.WithTimeout(ctx, pairProbeTimeout)
 	defer cancel()
-	inspection, err := feed.Probe(ctx, config, feed.Options{Period: d.genesis.Period()}, pairs, committee.Pairs)
+	inspection, err := feed.Probe(ctx, config, feed.Options{Period: d.genesis.Period(), RunningFeed: d.feed}, pairs, committee.Pairs)
 	if err != nil {
 		// The note of a proposal is public, and a source's error can name a vendor.
 		d.logger.Warn("cannot read the sources for a listing", "error", err)

@@ -28,6 +28,8 @@ type planner struct {
 	singles, combinations map[chain.Hash]*chain.Committee
 	// holdStartRounds has the round from which each change was withheld in favor of a combination.
 	holdStartRounds map[chain.Hash]uint64
+	// isConnected is Options.IsConnected.
+	isConnected func(chain.MemberKey) bool
 }
 
 func newPlanner(current *chain.Committee) *planner {
@@ -102,8 +104,9 @@ func (p *planner) hold(at *position, c candidate) bool {
 	return at.nextRound < p.holdStartRounds[c.id]+getRank(c)*getHoldRounds(at.genesis)
 }
 
-// combine takes each candidate in order if one quorum approves it and all that were taken before, and the result is valid.
-// Members of that quorum that have the same announcements get the same document. It is nil if no candidate has a quorum.
+// combine takes each candidate in order if one quorum approves it and all that were taken before, and the result is valid
+// and can take over. Members of that quorum that have the same announcements and connections get the same document.
+// It is nil if no candidate qualifies.
 func (p *planner) combine(candidates []candidate) (change *Change, document *chain.Committee) {
 	approvers := slices.Repeat([]bool{true}, len(p.current.Members))
 	for _, c := range candidates {
@@ -114,15 +117,31 @@ func (p *planner) combine(candidates []candidate) (change *Change, document *cha
 		if !p.isQuorum(common) {
 			continue
 		}
-		if change == nil {
-			change, document, approvers = &c.Proposal.Change, p.singles[c.id], common
-		} else if merged, isDisjoint := mergeChanges(change, &c.Proposal.Change); isDisjoint {
-			if combined := p.buildCombination(merged); combined != nil {
-				change, document, approvers = merged, combined, common
+		merged, combined := &c.Proposal.Change, p.singles[c.id]
+		if change != nil {
+			var isDisjoint bool
+			if merged, isDisjoint = mergeChanges(change, merged); !isDisjoint {
+				continue
 			}
+			combined = p.buildCombination(merged)
+		}
+		if combined != nil && p.hasConnectedQuorum(combined) {
+			change, document, approvers = merged, combined, common
 		}
 	}
 	return change, document
+}
+
+// hasConnectedQuorum reports whether the current members and the connected new ones are a quorum of document.
+// No report approves a document without a running quorum, so a join that waits for its nodes would block the whole combination.
+func (p *planner) hasConnectedQuorum(document *chain.Committee) bool {
+	var weight uint64
+	for _, member := range document.Members {
+		if p.isConnected == nil || p.current.FindMember(member.PublicKey) >= 0 || p.isConnected(member.PublicKey) {
+			weight += member.Weight
+		}
+	}
+	return document.IsQuorum(weight)
 }
 
 // buildCombination returns nil if the successor is invalid, or the cache is full.

@@ -111,3 +111,34 @@ func TestUnannouncedApprovalOfAListingCannotDisplaceARemoval(t *testing.T) {
 		require.Equal(t, round == firstRound+2*holdRounds, slices.Contains(documents, p.singles[listing.id]), "round %d", round)
 	}
 }
+
+func TestJoinWhoseNodesAreAbsentStaysOutOfTheCombination(t *testing.T) {
+	t.Parallel()
+	genesis, larger := newGenesis(4), newGenesis(6).Committee
+	current := genesis.Committee
+	join := membership.Change{Weights: map[string]uint64{}}
+	for _, member := range larger.Members {
+		if current.FindMember(member.PublicKey) < 0 {
+			name := "new-" + member.Name
+			record := &membership.Record{
+				Name: name, PublicKey: member.PublicKey, BLSPublicKey: member.BLSPublicKey, ProofOfPossession: member.ProofOfPossession,
+			}
+			join.AddedRecords, join.Weights[name] = append(join.AddedRecords, record), current.Members[0].Weight
+		}
+	}
+	var candidates []candidate
+	for _, edits := range []membership.Change{join, {AddedPairs: []string{"SOL-USD"}}, {AddedPairs: []string{"XRP-USD"}}} {
+		c := candidate{&Entry{Proposal: newProposal(t, genesis, current, edits)}, slices.Repeat([]bool{true}, len(current.Members))}
+		require.NoError(t, c.prepare(genesis.NetworkID()))
+		candidates = append(candidates, c)
+	}
+
+	for isConnected, expectedMemberCount := range map[bool]int{false: 4, true: 6} {
+		p := newPlanner(current)
+		p.isConnected = func(chain.MemberKey) bool { return isConnected }
+		documents := p.deriveDocuments(&position{genesis: genesis, nextRound: 108}, candidates)
+		require.Len(t, documents, 1)
+		require.Len(t, documents[0].Members, expectedMemberCount)
+		require.Len(t, documents[0].Pairs, len(current.Pairs)+2)
+	}
+}

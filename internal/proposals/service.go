@@ -30,6 +30,8 @@ type Options struct {
 	ListingKeys []chain.MemberKey
 	// CheckPairs returns an error unless this node's sources price all of pairs.
 	CheckPairs func(ctx context.Context, pairs []string) error
+	// IsConnected, if not nil, reports whether a node with that key is connected, as a member or not.
+	IsConnected func(chain.MemberKey) bool
 	// SetDocuments receives the documents to approve in reports whenever they change. Calls do not overlap.
 	SetDocuments func(documents []*chain.Committee)
 	// Send passes payload to Service.Receive of a peer. It must not block.
@@ -140,6 +142,7 @@ func (s *Service) readPosition() error {
 			}
 		}
 		*at, s.planner = position{genesis: s.options.Genesis, lineage: newLineage(s.options.Store, current)}, newPlanner(current)
+		s.planner.isConnected = s.options.IsConnected
 		for _, peer := range s.exchange.setCommittee(current) {
 			delete(s.announcements, peer)
 		}
