@@ -1,7 +1,6 @@
 package doctor
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -20,20 +19,8 @@ func TestSourcesAreShownAsTheRunningValidatorSeesThem(t *testing.T) {
 		Sources: []feed.SourceStatus{{Name: "a", State: feed.StateFailed, Error: "HTTP status 503", RetryInMs: 50_000}},
 		Pairs:   []feed.PairStatus{{Pair: "NEW-USD", Outcome: feed.OutcomeTooFewVendors}, {Pair: "EUR-USD", Outcome: feed.OutcomeClosed}},
 	}
-	server, err := admin.Open(admin.Options{
-		HomeDirectory: loaded.Directory, Genesis: loaded.Genesis, SetApprovals: func([]*chain.Committee) {},
-		InspectFeed: func() feed.Inspection {
-			return running
-		},
-	})
-	require.NoError(t, err)
-	ctx, cancel := context.WithCancel(t.Context())
-	served := make(chan error)
-	go func() { served <- server.Serve(ctx) }()
-	defer func() {
-		cancel()
-		require.NoError(t, <-served)
-	}()
+	ctx := t.Context()
+	serveInspection(t, loaded, running)
 
 	view, err := InspectSources(ctx, loaded, nil, false, time.Minute)
 	require.NoError(t, err)
@@ -65,4 +52,27 @@ func TestSourceWithoutBidAndAskHasAWarning(t *testing.T) {
 	view := newSourceView(&home.Home{Config: &home.Config{Feed: feed.Config{Sources: sources}}}, false, feed.Inspection{})
 	require.Len(t, view.Warnings, 1)
 	require.Contains(t, view.Warnings[0], `source "trades" has no bid_path`)
+}
+
+// serveInspection runs the admin socket of a validator whose last sample is running.
+func serveInspection(t *testing.T, loaded *home.Home, running feed.Inspection) {
+	server, err := admin.Open(admin.Options{
+		HomeDirectory: loaded.Directory, Genesis: loaded.Genesis, SetApprovals: func([]*chain.Committee) {},
+		InspectFeed: func() feed.Inspection { return running },
+	})
+	require.NoError(t, err)
+	served := make(chan error)
+	go func() { served <- server.Serve(t.Context()) }()
+	t.Cleanup(func() { require.NoError(t, <-served) })
+}
+
+func TestPricesOfAValidatorWithoutEstimatesCount(t *testing.T) {
+	loaded, err := home.Load(generateStoppedNetwork(t)[0].HomeDirectory)
+	require.NoError(t, err)
+	serveInspection(t, loaded, feed.Inspection{Pairs: []feed.PairStatus{
+		{Pair: "BTC-USD", Price: chain.MinPrice, Outcome: feed.OutcomePriced}, {Pair: "NEW-USD", Outcome: feed.OutcomeTooFewVendors},
+	}})
+	view, err := InspectSources(t.Context(), loaded, nil, false, time.Minute)
+	require.NoError(t, err)
+	require.Equal(t, []string{"NEW-USD"}, view.ListUnpricedPairs())
 }

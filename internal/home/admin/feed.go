@@ -10,7 +10,17 @@ import (
 
 // GetFeed returns the validator's last sample, for the current and pending pairs.
 func (c *Client) GetFeed(ctx context.Context) (*feed.Inspection, error) {
-	return fetchJSON[feed.Inspection](ctx, c, http.MethodGet, "/v1/feed", nil)
+	inspection, err := fetchJSON[feed.Inspection](ctx, c, http.MethodGet, "/v1/feed", nil)
+	if err != nil {
+		return nil, err
+	}
+	// A validator before release 0.3.0 sends only prices, and every price is an estimate.
+	for index, status := range inspection.Pairs {
+		if !status.HasEstimate() {
+			inspection.Pairs[index].Estimate = status.Price
+		}
+	}
+	return inspection, nil
 }
 
 func (s *Server) serveFeed(writer http.ResponseWriter, _ *http.Request) {
