@@ -58,6 +58,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [ST604](bugs/ST604-missing-transcript-causes-scans.md) | One missing transcript makes a gateway read its later history again and again | open | None yet |
 | [ST605](bugs/ST605-idle-connections-exhaust-files.md) | Idle connections stop a node that has few file descriptors | open | None yet |
 | [DA600](bugs/DA600-dashboard.md) | The dashboard shows an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | open | None yet |
+| [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check obeys a ban, but keeps `min_interval` apart from the running feed. | `TestKnownProbeIgnoresTheMinIntervalOfTheRunningFeed` (`internal/feed`) |
 
 ## Assumptions
 
@@ -692,3 +693,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [PU15](bugs/PU15-weekly-candles-start-on-thursday.md) | Weekly candles started on Thursday | fixed | `TestWeeklyCandlesStartOnMonday` (`internal/cli`) |
 | [KN23](ci-order.md) | The documented main job failed at its start, because the lab wrote a key that the old release refuses | fixed | `make upgrade-from-9cdf2d5 lab-upgrade` |
 | [US610](../CHANGELOG.md) | The changelog omitted the changed signatures of package `chain` | fixed | None: it is text |
+| [OP602](bugs/OP602-orphan-parent-not-found.md) | An orphan after a long outage or an uncertified base could not be exported (also HI605) | fixed | `TestOrphanWhoseParentIsNotListedBesideItIsExported` (`client`) |
+| [OP708](bugs/OP708-waiting-join-splits-handover.md) | While a join waited for its nodes, every other change took its own epoch | fixed | `TestJoinWhoseNodesAreAbsentStaysOutOfTheCombination` (`internal/proposals`) |
+| [KN19](bugs/KN19-doctor-before-the-switch.md) | The new `doctor` said that a validator of an old release had no prices | fixed | `TestPricesOfAValidatorWithoutEstimatesCount` (`internal/cli/doctor`) |
