@@ -5,19 +5,14 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 )
 
-const (
-	// maxCatchUpTime bounds the time for which the reads of skipped rounds delay one round. They continue in the next one.
-	maxCatchUpTime = time.Second
-	// catchUpPageRounds is small enough for a page to arrive within maxCatchUpTime.
-	catchUpPageRounds = 100
-)
+// maxCatchUpWait bounds the time for which the reads of skipped rounds delay one round. They then continue in the background.
+const maxCatchUpWait = time.Second
 
 // lastBound is a pair's newest upper bound up to round.
 type lastBound struct {
@@ -25,47 +20,78 @@ type lastBound struct {
 	upper float64
 }
 
-// boundTracker holds each pair that has had an upper bound since the engine's start.
-type boundTracker map[string]*lastBound
+// boundTracker follows each pair that has had an upper bound since the engine's start.
+type boundTracker struct {
+	oracle *client.Client
+	bounds map[string]lastBound
+	// reads holds the running read of each pair, which sends how far it has come.
+	reads map[string]chan lastBound
+	// The engine has seen every round after lastMissedRound, up to lastRound.
+	lastMissedRound, lastRound uint64
+}
+
+func newBoundTracker(oracle *client.Client) *boundTracker {
+	return &boundTracker{oracle: oracle, bounds: map[string]lastBound{}, reads: map[string]chan lastBound{}}
+}
 
 // updateBounds returns Round.LastUpperBounds. A pair without an upper bound in round may have had one in a round
-// that the engine has skipped, so it reads those up to previousRound.
-func (t boundTracker) updateBounds(ctx context.Context, oracle *client.Client, round Round, previousRound uint64) map[string]float64 {
+// that the engine has skipped, so it reads those.
+func (t *boundTracker) updateBounds(ctx context.Context, round Round, previousRound uint64) map[string]float64 {
+	if previousRound > t.lastRound {
+		t.lastMissedRound = previousRound
+	}
+	t.lastRound = round.Number
 	for index, quote := range round.Quotes {
 		if quote.Upper > 0 {
-			t[round.Pairs[index]] = &lastBound{round.Number, quote.Upper}
+			t.bounds[round.Pairs[index]] = lastBound{round.Number, quote.Upper}
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxCatchUpTime)
+	t.collectReads(nil)
+	for pair, last := range t.bounds {
+		if lastMissedRound := t.lastMissedRound; last.round < lastMissedRound && t.reads[pair] == nil {
+			read := make(chan lastBound, 1)
+			t.reads[pair] = read
+			go func() { read <- readSkippedRounds(ctx, t.oracle, pair, last, lastMissedRound) }()
+		}
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, maxCatchUpWait)
 	defer cancel()
-	var reads sync.WaitGroup
-	for pair, last := range t {
-		if last.round < previousRound {
-			reads.Go(func() { last.readSkippedRounds(ctx, oracle, pair, previousRound) })
-		}
-	}
-	reads.Wait()
+	t.collectReads(waitCtx.Done())
 
-	uppers := make(map[string]float64, len(t))
-	for pair, last := range t {
-		if uppers[pair] = math.Inf(1); last.round >= previousRound {
-			last.round, uppers[pair] = round.Number, last.upper
+	uppers := make(map[string]float64, len(t.bounds))
+	for pair, last := range t.bounds {
+		if uppers[pair] = math.Inf(1); last.round >= t.lastMissedRound {
+			t.bounds[pair], uppers[pair] = lastBound{round.Number, last.upper}, last.upper
 		}
 	}
 	return uppers
 }
 
-// readSkippedRounds advances b towards lastRound, until a read fails.
-func (b *lastBound) readSkippedRounds(ctx context.Context, oracle *client.Client, pair string, lastRound uint64) {
-	for b.round < lastRound {
-		entries, err := oracle.GetPriceHistory(ctx, pair, b.round+1, int(min(lastRound-b.round, catchUpPageRounds)))
-		if err != nil {
-			return
+// collectReads takes the results of the reads that have ended. If timeout is not nil, it waits for the others until that is closed.
+func (t *boundTracker) collectReads(timeout <-chan struct{}) {
+	for pair, read := range t.reads {
+		if timeout == nil && len(read) == 0 {
+			continue
 		}
-		for _, entry := range entries {
-			b.round, b.upper = entry.Round, cmp.Or(getUpperBound(entry), b.upper)
+		select {
+		case last := <-read:
+			if delete(t.reads, pair); last.round > t.bounds[pair].round {
+				t.bounds[pair] = last
+			}
+		case <-timeout:
+			timeout = nil
 		}
 	}
+}
+
+// readSkippedRounds advances last towards lastRound, until a read fails.
+func readSkippedRounds(ctx context.Context, oracle *client.Client, pair string, last lastBound, lastRound uint64) lastBound {
+	for entry, err := range oracle.ReadPriceHistoryByRound(ctx, pair, last.round+1, lastRound) {
+		if err == nil {
+			last = lastBound{entry.Round, cmp.Or(getUpperBound(entry), last.upper)}
+		}
+	}
+	return last
 }
 
 // getUpperBound is Quote.Upper for an entry of a pair's history.

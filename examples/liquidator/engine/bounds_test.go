@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"net/http"
 	"testing"
 	"time"
 
@@ -27,32 +28,40 @@ func TestLastUpperBoundIncludesSkippedRounds(t *testing.T) {
 	require.NoError(t, err)
 	high, err := chain.ParsePrice("1000")
 	require.NoError(t, err)
-	node := network.StartNode(t, apitest.NodeOptions{})
+	// Each read of history outlasts the engine's wait.
+	node := network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Has("from") {
+				time.Sleep(maxCatchUpWait + 100*time.Millisecond)
+			}
+			next.ServeHTTP(w, r)
+		})
+	}})
 	oracle, err := client.New(client.Options{Genesis: network.Genesis, Endpoints: []string{node.URL}, Now: network.Now})
 	require.NoError(t, err)
 	defer oracle.Close()
 
-	tracker := boundTracker{}
+	tracker := newBoundTracker(oracle)
 	book := newBook([]string{"BTC-USD"}, []float64{100}, []account{
 		{collateralPairs: [2]uint16{0, 1}, collateralQuantities: [2]float64{1}, debtPair: 1, debtQuantity: 900},
 		{collateralPairs: [2]uint16{0, 1}, collateralQuantities: [2]float64{1}, debtPair: 1, debtQuantity: 9000},
 	})
-	tracker.updateBounds(t.Context(), oracle, addRound(low), 0)
+	tracker.updateBounds(t.Context(), addRound(low), 0)
 	expectedUpper := addRound(high).Quotes[0].Upper
 	round := addRound(chain.NoPrice)
 
 	// The node lacks the skipped round.
-	round.LastUpperBounds = tracker.updateBounds(t.Context(), oracle, round, round.Number-1)
+	round.LastUpperBounds = tracker.updateBounds(t.Context(), round, round.Number-1)
 	require.Equal(t, math.Inf(1), round.LastUpperBounds["BTC-USD"])
 	result, err := book.Remargin(round)
 	require.NoError(t, err)
 	require.Empty(t, result.Liquidated)
 
-	round = addRound(chain.NoPrice)
-	node.Sync(t)
-	for deadline := time.Now().Add(time.Minute); round.LastUpperBounds == nil || math.IsInf(round.LastUpperBounds["BTC-USD"], 1); {
+	for deadline := time.Now().Add(time.Minute); math.IsInf(round.LastUpperBounds["BTC-USD"], 1); {
 		require.True(t, time.Now().Before(deadline), "the skipped rounds remain unread")
-		round.LastUpperBounds = tracker.updateBounds(t.Context(), oracle, round, round.Number-1)
+		round = addRound(chain.NoPrice)
+		node.Sync(t)
+		round.LastUpperBounds = tracker.updateBounds(t.Context(), round, round.Number-1)
 	}
 	require.InDelta(t, expectedUpper, round.LastUpperBounds["BTC-USD"], 1e-9)
 	result, err = book.Remargin(round)

@@ -12,7 +12,7 @@ import (
 func FollowRounds(ctx context.Context, oracle *client.Client, process func(Round) error, onHalt func(error)) (err error) {
 	view := oracle.OpenView(ctx)
 	defer view.Close()
-	bounds := boundTracker{}
+	bounds := newBoundTracker(oracle)
 	for lastRound := uint64(0); err == nil; {
 		// After a backlog, only the newest prices say who is insolvent now, so rounds may be skipped.
 		snapshot, waitErr := view.WaitForRound(ctx, lastRound)
@@ -22,7 +22,7 @@ func FollowRounds(ctx context.Context, oracle *client.Client, process func(Round
 		case waitErr == nil:
 			// All results come from one round, so that no account is valued at a mixture of two.
 			round := NewRound(snapshot.Header.Round, snapshot.Committee.Pairs, snapshot.WireRound().Results)
-			round.LastUpperBounds = bounds.updateBounds(ctx, oracle, round, snapshot.Header.PreviousRound)
+			round.LastUpperBounds = bounds.updateBounds(ctx, round, snapshot.Header.PreviousRound)
 			round.IsStale = snapshot.CheckAge() != nil
 			lastRound, err = round.Number, process(round)
 		case errors.Is(waitErr, client.ErrStale), errors.Is(waitErr, client.ErrUnavailable):
