@@ -696,3 +696,4 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP602](bugs/OP602-orphan-parent-not-found.md) | An orphan after a long outage or an uncertified base could not be exported (also HI605) | fixed | `TestOrphanWhoseParentIsNotListedBesideItIsExported` (`client`) |
 | [OP708](bugs/OP708-waiting-join-splits-handover.md) | While a join waited for its nodes, every other change took its own epoch | fixed | `TestJoinWhoseNodesAreAbsentStaysOutOfTheCombination` (`internal/proposals`) |
 | [KN19](bugs/KN19-doctor-before-the-switch.md) | The new `doctor` said that a validator of an old release had no prices | fixed | `TestPricesOfAValidatorWithoutEstimatesCount` (`internal/cli/doctor`) |
+| [SO756](bugs/SO756-slow-history-shields-accounts.md) | Slow history kept the example engine from ever learning a last bound | fixed. No release had it | `TestLastUpperBoundIncludesSkippedRounds` (`examples/liquidator/engine`) |
