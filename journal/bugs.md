@@ -96,6 +96,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CO750](bugs/CO750-empty-validators-skip-the-history-of-a-gateway.md) | Empty validators jumped over the whole history of their gateway | fixed | `TestMembersOnOldDisksFetchTheRoundsOfTheirGateway` (`internal/node`), `TestEmptyMemberLetsASourceOfRoundOneAnswerBeforeItJumps` (`internal/protocol/replica`) |
 | [KN6](bugs/KN6-empty-node-needs-a-pruned-round.md) | An empty node could not start if every peer had pruned round 1, or the round of its checkpoint | fixed | `TestEmptyStoreStartsAfterACheckpointThatEverySourceHasPruned` (`internal/historysync`), `TestEmptyMemberStartsAtTheOldestRoundOfItsPeers` (`internal/node`) |
 | [CO606](bugs/CO606-stale-seal-ballot-stops-validators.md) | One faulty member stopped every honest validator, and erased a transcript | fixed | `TestCompleteBlockOfAStaleSealIsNoBallot` (`internal/protocol/restart`) |
 | [CO603b](bugs/CO603b-served-rounds-become-skipped.md) | A restart on a handover proved served rounds `skipped` (also KN2) | fixed | `TestRoundsBeforeTheRestartOfAnUncertifiedHandoverAreUnknown` (`internal/protocol/replica`), `TestUncertifiedHandoverFencesTheNextCommitteeUntilItsRestart` (`internal/protocol/signing`) |

@@ -36,8 +36,7 @@ type Client struct {
 	tip            *chain.Header
 	tipIncarnation uint64
 	lacksRestart   map[*peers.Peer]bool
-	// acceptsAnyJump is the argument of the last AcceptAnyJump.
-	acceptsAnyJump bool
+	jumpPolicy     JumpPolicy
 	// succession holds the handovers of a jump that takes several responses.
 	succession verification.Succession
 

@@ -54,22 +54,36 @@ func (c *Client) keepSuccession(verified verification.Succession, tip *chain.Hea
 	return isLonger
 }
 
-// AcceptAnyJump lifts the condition of isJumpAllowed, or restores it. A peer whose jump was refused can then be asked at once.
-func (c *Client) AcceptAnyJump(isAccepted bool) {
-	if isAccepted && !c.acceptsAnyJump {
+// JumpPolicy says which verified jumps a Client accepts.
+type JumpPolicy int
+
+// The policies, from the strictest.
+const (
+	JumpNever JumpPolicy = iota - 1
+	// JumpIfQuorumLacks is the default, which isJumpAllowed describes.
+	JumpIfQuorumLacks
+	JumpAlways
+)
+
+// SetJumpPolicy lets a peer whose jump a stricter policy has refused be asked again at once.
+func (c *Client) SetJumpPolicy(policy JumpPolicy) {
+	if policy > c.jumpPolicy {
 		for _, s := range c.sources {
 			if s.isJumpRefused {
 				s.allowedAt = 0
 			}
 		}
 	}
-	c.acceptsAnyJump = isAccepted
+	c.jumpPolicy = policy
 }
 
 // isJumpAllowed accepts a jump that is short or has no proof only if members of quorum weight lack the round of height.
 // They are counted in the committee that follows the jump, because that of the tip may be gone.
 func (c *Client) isJumpAllowed(m *peers.Members, result verification.Result, height uint64) bool {
-	if c.acceptsAnyJump || !result.Jump.IsUnproven && c.JumpRange.Contains(result.Jump.Round) {
+	if c.jumpPolicy != JumpIfQuorumLacks {
+		return c.jumpPolicy == JumpAlways
+	}
+	if !result.Jump.IsUnproven && c.JumpRange.Contains(result.Jump.Round) {
 		return true
 	}
 	committee, timestampMs := result.Rounds[0].Next, result.Jump.Round.Header.TimestampMs

@@ -27,8 +27,8 @@ func (c *Client) NewGatewayRequest(tip *chain.Header) GatewayRequest {
 	return GatewayRequest{Tip: tip, CommitteeHash: c.succession.TrimToTip(tip).GetLastHeader(tip).NextCommitteeHash}
 }
 
-// ReceiveFromGateway verifies answer, and returns an empty result if its request is outdated. It accepts any jump, like isJumpAllowed
-// after a lag proof, because gateways are asked only while the committee cannot continue.
+// ReceiveFromGateway verifies answer, and returns an empty result if its request is outdated. Unless the policy is JumpNever,
+// it accepts any jump, because gateways are asked only while the committee cannot continue.
 func (c *Client) ReceiveFromGateway(answer *GatewayAnswer, known verification.Chain) (verification.Result, error) {
 	tip := known.Tip.Header
 	if answer.Response == nil || answer.Tip.Hash() != tip.Hash() || answer.CommitteeHash != c.NewGatewayRequest(tip).CommitteeHash {
@@ -36,6 +36,9 @@ func (c *Client) ReceiveFromGateway(answer *GatewayAnswer, known verification.Ch
 	}
 	known.JumpRange, known.AcceptsUnprovenJump, known.Succession = c.FallbackRange, true, c.succession.TrimToTip(tip)
 	result, err := known.VerifyResponse(answer.Response, tip.Height+2)
+	if c.jumpPolicy == JumpNever && (result.Jump != nil || verification.IsSuccession(answer.Response)) {
+		return verification.Result{}, err
+	}
 	if result.Jump == nil {
 		c.keepSuccession(result.Succession, tip)
 	}

@@ -59,9 +59,6 @@ func (r *Replica) advanceDiscovery() {
 	}
 	situation, requester := r.getSituation(), &r.restarts.requester
 	d.hasEnded = d.hasEnded || requester.HasDiscoveryEnded(situation)
-	if d.startAt == 0 {
-		d.startAt = r.clock.Now + discoveryInterval
-	}
 	r.clock.ScheduleAt(d.startAt)
 	if r.members.Self < 0 || r.isBehind() || !requester.HasConnectedQuorum() && !r.clock.HasReached(d.startAt) {
 		return
@@ -131,8 +128,9 @@ func (r *Replica) adoptLagProof(message *wire.SyncResponse) error {
 	return nil
 }
 
-// loadHandoverProof restores the proof of an earlier process. One of another committee has no effect.
+// loadHandoverProof starts the discovery with the proof of an earlier process. One of another committee has no effect.
 func (r *Replica) loadHandoverProof() {
+	r.discovery.startAt = r.clock.Now + discoveryInterval
 	if r.config.HandoverProof != nil {
 		_ = r.adoptLagProof(r.config.HandoverProof) // The peers can supply a damaged proof again.
 		r.output.HandoverProof = nil

@@ -33,6 +33,19 @@ type oldDisks struct {
 	startedAt, restartedAt time.Duration
 }
 
+// jumpingDisk implements blocksync.Prover without any proof, which lets a replica jump.
+type jumpingDisk struct{ *diskNode }
+
+func (jumpingDisk) ListHandovers(chain.Hash, int) ([]chain.CertifiedHeader, error) {
+	return nil, errNotStored
+}
+func (jumpingDisk) ProveHistory(uint64, uint64) (chain.HistoryProof, error) {
+	return chain.HistoryProof{}, errNotStored
+}
+func (jumpingDisk) FindGapStart(height uint64) uint64 { return height }
+func (jumpingDisk) IsInGap(uint64) bool               { return false }
+func (jumpingDisk) FirstHeight() uint64               { return 2 }
+
 var witnessKey = chaintest.NewKey(9).PublicKey()
 
 func newOldDisks(t *testing.T) *oldDisks {
@@ -47,7 +60,7 @@ func (d *oldDisks) startMembers(count int) {
 	for id := range count {
 		machine, err := replica.New(replica.Config{
 			Genesis: d.builder.Tip.Genesis, Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{},
-			Random: rand.NewChaCha8([32]byte{byte(id)}), History: &diskNode{rounds: d.rounds},
+			Random: rand.NewChaCha8([32]byte{byte(id)}), History: jumpingDisk{&diskNode{rounds: d.rounds}},
 			Sample:        func([]string) chain.Report { return chain.NewExactReport([]chain.Price{chain.MinPrice}) },
 			HandoverProof: d.handoverProofs[id], GatewayCount: d.gatewayCount,
 		}, d.now)
@@ -184,6 +197,24 @@ func TestDiscoveryStartsAgainWithEachNewQuorum(t *testing.T) {
 	}
 	d.runFor(time.Minute)
 	require.InDelta(t, 7*time.Second+policy.DiscoveryTimeout, d.restartedAt, float64(time.Second/2))
+}
+
+func TestEmptyMemberLetsASourceOfRoundOneAnswerBeforeItJumps(t *testing.T) {
+	t.Parallel()
+	d := newOldDisks(t)
+	oldest := d.builder.ExtendWithoutTranscripts(10)[9]
+	d.gatewayCount, d.rounds = 2, nil
+	d.startMembers(1)
+	genesis := d.builder.Tip.Genesis
+	answer := &blocksync.GatewayAnswer{
+		GatewayRequest: blocksync.GatewayRequest{Tip: genesis.Header(), CommitteeHash: genesis.Committee.Hash()}, LatestRound: 12,
+		Response: &wire.SyncResponse{Rounds: []*wire.SyncedRound{{Round: oldest.Encode()}}, IsUnprovenJump: true},
+	}
+	for _, expectedCount := range []int{0, 1} {
+		d.runFor(1500 * time.Millisecond)
+		d.members[0].ReceiveGatewayAnswer(d.now, answer)
+		require.Len(t, d.members[0].Advance(d.now).Rounds, expectedCount)
+	}
 }
 
 func TestGatewayThatClaimsLaterRoundsDelaysARestartByOneStallTimeout(t *testing.T) {

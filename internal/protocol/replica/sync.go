@@ -77,8 +77,20 @@ func (r *Replica) hasResponsiveQuorum() bool {
 func (r *Replica) updateJumpRanges() {
 	r.syncClient.ObserveTip(&r.tip)
 	r.syncClient.JumpRange, r.syncClient.FallbackRange = r.getJumpRanges()
+	r.syncClient.SetJumpPolicy(r.chooseJumpPolicy())
+}
+
+func (r *Replica) chooseJumpPolicy() blocksync.JumpPolicy {
+	switch {
+	// A store never fetches the rounds before its first, so a peer or gateway that has round 1 gets the time to answer.
+	case r.tip.Header.Height == 0 && !r.clock.HasReached(r.discovery.startAt+discoveryInterval):
+		return blocksync.JumpNever
 	// The only node that is ahead may lack the round after the tip. A short jump forgoes transcripts, so it needs a blocked restart.
-	r.syncClient.AcceptAnyJump(r.isHandoverProven() || r.isLagProven() && r.restarts.requester.Requested != 0)
+	case r.isHandoverProven() || r.isLagProven() && r.restarts.requester.Requested != 0:
+		return blocksync.JumpAlways
+	default:
+		return blocksync.JumpIfQuorumLacks
+	}
 }
 
 // getJumpRanges returns empty ranges unless the History has a history tree, which a gap needs, and the tip is its newest round.
