@@ -2,7 +2,9 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,12 +19,16 @@ const (
 	// maxEvidencePerMember applies per committee. It keeps one equivocator from displacing the proofs against others.
 	maxEvidencePerMember = 8
 	maxEvidenceCount     = 4096
+	// evidenceCopySuffix names the second file of a proof. Validators exchange no evidence, so no peer could replace a damaged one.
+	evidenceCopySuffix = ".copy"
 )
 
 type evidenceSet struct {
 	// writeMutex serializes the writers of sorted, which is copied on write.
 	writeMutex sync.Mutex
 	sorted     atomic.Pointer[[]*chain.Evidence]
+	// areCopiesChecked is false until repairEvidence has covered all of sorted.
+	areCopiesChecked atomic.Bool
 }
 
 // Evidence returns all stored evidence, by increasing height and member.
@@ -50,20 +56,60 @@ func (s *Store) PutEvidence(evidence *chain.Evidence) error {
 	if !s.NeedsEvidence(evidence) {
 		return nil
 	}
-	payload, err := json.Marshal(evidence)
-	if err == nil {
-		err = s.files.writeSyncedFile(s.getEvidencePath(evidence), payload)
-	}
+	err := s.writeEvidenceFile(evidence, "")
 	if err != nil {
 		return fmt.Errorf("store evidence against member %d: %w", evidence.Member, err)
 	}
 	index, _ := slices.BinarySearchFunc(s.Evidence(), evidence, compareEvidence)
 	sorted := slices.Insert(slices.Clone(s.Evidence()), index, evidence)
 	if len(sorted) > maxEvidenceCount {
-		err, sorted = os.RemoveAll(s.getEvidencePath(sorted[0])), sorted[1:]
+		oldestPath := s.getEvidencePath(sorted[0])
+		err, sorted = errors.Join(os.RemoveAll(oldestPath), os.RemoveAll(oldestPath+evidenceCopySuffix)), sorted[1:]
 	}
 	s.evidence.sorted.Store(&sorted)
+	s.evidence.areCopiesChecked.Store(false)
 	return err
+}
+
+// writeEvidenceFile writes the file of evidence with suffix. It requires evidence.writeMutex.
+func (s *Store) writeEvidenceFile(evidence *chain.Evidence, suffix string) error {
+	payload, err := json.Marshal(evidence)
+	if err != nil {
+		return err
+	}
+	return s.files.writeSyncedFile(s.getEvidencePath(evidence)+suffix, payload)
+}
+
+// repairEvidence writes the missing and damaged files of all proofs from memory, after a start and after each new proof.
+func (s *Store) repairEvidence(ctx context.Context) error {
+	if s.evidence.areCopiesChecked.Swap(true) {
+		return nil
+	}
+	for _, evidence := range s.Evidence() {
+		if err := cmp.Or(ctx.Err(), s.repairProof(evidence)); err != nil {
+			s.evidence.areCopiesChecked.Store(false)
+			return err
+		}
+	}
+	return nil
+}
+
+// repairProof does nothing if a newer proof has displaced evidence.
+func (s *Store) repairProof(evidence *chain.Evidence) error {
+	s.evidence.writeMutex.Lock()
+	defer s.evidence.writeMutex.Unlock()
+	if _, isKept := slices.BinarySearchFunc(s.Evidence(), evidence, compareEvidence); !isKept {
+		return nil
+	}
+	for _, suffix := range []string{"", evidenceCopySuffix} {
+		if _, err := readFile(s, s.getEvidencePath(evidence)+suffix, decodeJSON[chain.Evidence]); err == nil {
+			continue
+		}
+		if err := s.writeEvidenceFile(evidence, suffix); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // loadEvidence adds the readable files to the evidence in memory.

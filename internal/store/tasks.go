@@ -27,6 +27,7 @@ func (s *Store) listPeriodicTasks() []periodicTask {
 		{"save dropped rounds", droppedRetryInterval, s.saveDroppedRounds},
 		{"compact history", compactionInterval, s.Compact},
 		{"scrub history", scrubInterval, s.scrubHistory},
+		{"repair evidence", reloadInterval, s.repairEvidence},
 		{"index proofs", proofIndexInterval, s.IndexProofs},
 		{"sync the history tree", progressInterval, s.saveProgress},
 	}
