@@ -59,6 +59,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [ST605](bugs/ST605-idle-connections-exhaust-files.md) | Idle connections stop a node that has few file descriptors | open | None yet |
 | [DA600](bugs/DA600-dashboard.md) | The dashboard shows an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | open | None yet |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check obeys a ban, but keeps `min_interval` apart from the running feed. | `TestKnownProbeIgnoresTheMinIntervalOfTheRunningFeed` (`internal/feed`) |
+| [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
 
 ## Assumptions
 

@@ -79,4 +79,4 @@ A minimum of eight times the suggested tip first delayed an update by 12 s, with
 
 - The contracts are unaudited.
 - A relayer that starts over 1,024 blocks after a forged round does not find its event.
-- A restart's uncertified base settles no order, because nobody has certified its results.
+- [The two rounds next to a restart](bugs/KN27-rounds-next-to-a-restart.md) settle no order.

@@ -1,6 +1,7 @@
 package contract_test
 
 import (
+	"errors"
 	"math/big"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/evm"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 	"github.com/pico-markets/oracle/relay/internal/contract"
 	"github.com/pico-markets/oracle/relay/internal/evmtest"
 )
@@ -450,6 +452,22 @@ func TestNoHandoverOrRestartVoidsAnOrder(t *testing.T) {
 		requireRevert(t, expectedError, f.send(f.encodeAncestry(contract.SubmitAncestor, latest, round)))
 		require.Error(t, settle(round).Err)
 	}
+}
+
+func TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	rounds := []*chain.Round{f.addPricedRound("100"), f.addPricedRound("101"), f.addRestart(20), f.addPricedRound("102")}
+	latest := f.addRound(chaintest.Options{})
+	require.NoError(t, f.send(f.encodeHistory(latest, f.rounds[0])))
+	var refusals []error
+	for _, round := range rounds {
+		_ = f.send(f.encodeAncestry(contract.SubmitAncestor, latest, round)) // The settlement shows whether it was needed.
+		if err := f.send(encodeProvePriceAfter(f.encodeUpdate(round), round.Header.TimestampMs, noLimits)); err != nil {
+			refusals = append(refusals, err)
+		}
+	}
+	knownbug.ExpectFailure(t, "KN27", errors.Join(refusals...))
+	knownbug.ExpectAtMost(t, "KN27", "rounds that settle no order", len(refusals), 2)
 }
 
 // encodeSummaries returns the call of submitFork for two headers without their bodies, in the given order.
