@@ -171,6 +171,7 @@ func (Restore) apply(s *simulation, nodes []*node, _ time.Duration) {
 		s.stopNode(n, false)
 		if count < len(stored) {
 			s.truncateDisk(n, 2*uint64(count))
+			count = len(n.disk.rounds)
 		}
 		for _, published := range rounds[count:] {
 			n.disk.rounds = append(n.disk.rounds, replica.Published{Round: published.Round, Transcript: published.Transcript})

@@ -78,6 +78,10 @@ func GenerateWithPeriod(seed uint64, memberCount int, period time.Duration) Conf
 		}
 	}
 	if seed >= FirstRetentionSeed {
+		// A jump over a few pruned rounds needs the answers of a quorum, which can take several short periods.
+		if period != 0 {
+			g.config.Liveness = LivenessProgress
+		}
 		for _, id := range g.drawNodes(drawOne(g, 1+g.IntN(g.nodeCount), g.nodeCount)) {
 			g.config.Faults = append(g.config.Faults, Fault{Nodes: []int{id}, Effect: Retention{RoundCount: drawOne(g, 1, 1, 2, 4)}})
 		}

@@ -157,6 +157,10 @@ func (s *simulation) truncateDisk(n *node, height uint64) {
 
 // storeCertificate gives a stored base its own certificate.
 func (s *simulation) storeCertificate(n *node, certified *chain.CertifiedHeader) {
+	// The driver ignores the certificate of a base that the retention has removed.
+	if certified.Height/2 <= uint64(n.disk.prunedCount) {
+		return
+	}
 	stored, err := n.disk.RoundAtHeight(certified.Height)
 	if err != nil || stored.Header.Hash() != certified.HeaderHash || certified.Certificate.Kind == chain.Restart {
 		s.failf(InvariantOrder, "node %s stores a certificate for round %d, which it does not hold", n.name, certified.Round)
