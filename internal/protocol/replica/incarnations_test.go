@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/restart"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // newDiskBuilder returns a builder with the genesis of a diskNetwork of four members.
@@ -37,8 +39,8 @@ func newNetworkWithRounds(t *testing.T, builder *chaintest.Builder, rounds []*ch
 	return n
 }
 
-// newUncertifiedHandoverNetwork returns nodes whose tip, round 4, hands over with only the certificate of the restart incarnation.
-func newUncertifiedHandoverNetwork(t *testing.T, incarnation uint64) *diskNetwork {
+// newHandoverNetwork returns nodes whose tip, round 4, hands over. They share that round.
+func newHandoverNetwork(t *testing.T) (*diskNetwork, *chaintest.Builder, *chain.Round) {
 	builder := newDiskBuilder()
 	options := chaintest.Options{Approve: builder.NewCommittee(0, 4, []string{"ETH-USD"})}
 	var rounds []*chain.Round
@@ -46,10 +48,55 @@ func newUncertifiedHandoverNetwork(t *testing.T, incarnation uint64) *diskNetwor
 		round, _ := builder.Extend(options)
 		rounds = append(rounds, round)
 	}
-	n := newNetworkWithRounds(t, builder, rounds)
 	require.Len(t, rounds, 4)
-	rounds[3].Certificate = builder.Restart(incarnation)
+	return newNetworkWithRounds(t, builder, rounds), builder, rounds[3]
+}
+
+// newUncertifiedHandoverNetwork is newHandoverNetwork with only the certificate of the restart incarnation for the handover.
+func newUncertifiedHandoverNetwork(t *testing.T, incarnation uint64) *diskNetwork {
+	n, builder, handover := newHandoverNetwork(t)
+	handover.Certificate = builder.Restart(incarnation)
 	return n
+}
+
+// resumeAfterHandover starts the members before round 5 is due, and cuts them off until round 7 is. It returns their first header.
+func (n *diskNetwork) resumeAfterHandover() *chain.Header {
+	n.startNodes(0, 1, 2, 3)
+	n.runFor(10 * linkDelay)
+	n.isDropped = func(int, int, *wire.Message) bool { return true }
+	n.runFor(2*period + period/4)
+	n.isDropped = nil
+	for id := range n.nodes {
+		n.resumeNode(id)
+	}
+	n.requireHeight(10, 2*period)
+	return &n.nodes[0].rounds[4].Header
+}
+
+// The former committee may have dropped the handover in an earlier restart, served round 6, and then lost those disks.
+func TestRoundsAfterAnEndorsedHandoverAreUnknown(t *testing.T) {
+	n, _, handover := newHandoverNetwork(t)
+	header, vote := &handover.Header, restart.NewEndorsement(handover.Header.Hash())
+	var shares []chain.Share
+	for member := range handover.Certificate.Signers.All() {
+		id := slices.IndexFunc(n.nodes, func(node *diskNode) bool { return node.key == n.genesis.Committee.Members[member].PublicKey })
+		shares = append(shares, chaintest.NewKey(id).SignShare(vote.Message(header.Scope(), header.Height)))
+	}
+	handover.Certificate.View = vote.View
+	handover.Certificate.Signature, _ = chain.StandardVerifier{}.Aggregate(shares...)
+	require.True(t, n.resumeAfterHandover().IsUnknown(6))
+}
+
+// The same, but the former committee's logged votes have completed the handover's ordinary certificate.
+func TestKnownLateCertificateOfADroppedHandoverSkipsServedRounds(t *testing.T) {
+	n, _, _ := newHandoverNetwork(t)
+	header := n.resumeAfterHandover()
+	knownbug.ExpectAtMost(t, "CO751", "the first round of the next committee", header.Round, 8)
+	var violation error
+	if !header.IsUnknown(6) {
+		violation = fmt.Errorf("round %d does not leave round 6 unknown, which the former committee may have served", header.Round)
+	}
+	knownbug.ExpectFailure(t, "CO751", violation)
 }
 
 // The members start before round 5 is due, so no fence applies. The former committee may have certified rounds 5 and 6.

@@ -192,7 +192,7 @@ func (r *Replica) explainRefusal() string {
 		return fmt.Sprintf("this process is fenced, and signs nothing until the chain has passed round %d or the committee has restarted",
 			max(r.signing.GetFence(r.tip.Committee), r.tip.MinRound()))
 	case signing.RefusalUncertifiedHandover:
-		return fmt.Sprintf("the handover in round %d has only the certificate of a restart, so the new committee restarts too",
+		return fmt.Sprintf("the handover in round %d was the base of a restart, so the new committee restarts too",
 			r.tip.Header.Round)
 	case signing.RefusalStaleSeal:
 		return fmt.Sprintf("the seal after round %d has no later round or too few usable commits, so the committee restarts",

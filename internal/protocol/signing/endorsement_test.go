@@ -154,6 +154,9 @@ func TestUncertifiedHandoverFencesTheNextCommitteeUntilItsRestart(t *testing.T) 
 	f.moveTip(&handover)
 	require.Equal(t, NoRefusal, f.state.GetRefusal())
 
+	handover.Certificate.View = restart.EndorsementView
+	require.Equal(t, RefusalUncertifiedHandover, f.state.GetRefusal())
+
 	handover.Certificate = chain.Certificate{Kind: chain.Restart, Incarnation: 4}
 	require.Equal(t, RefusalUncertifiedHandover, f.state.GetRefusal())
 	require.EqualValues(t, 4, f.state.GetMinRestart())

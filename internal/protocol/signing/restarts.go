@@ -122,11 +122,14 @@ func (s *State) GetMinRestart() uint64 {
 	return max(highest+1, s.log.stamp, s.getHandoverRestart())
 }
 
-// getHandoverRestart returns the former committee's restart on the tip, if the tip is a handover without its own certificate
-// and the next committee has not restarted yet. It returns 0 otherwise.
+// getHandoverRestart returns the lowest restart that the next committee needs after the tip, or 0 if it needs none.
+// It needs one if the certificate of the handover follows a restart of the former committee. An endorsement does not name that restart.
 func (s *State) getHandoverRestart() uint64 {
 	if header := s.tip.Header; header.IsHandover() && s.tip.Incarnation == header.Incarnation {
 		if round := s.config.GetRound(header.Height); round != nil {
+			if round.Certificate.View == restart.EndorsementView {
+				return header.Round + 1
+			}
 			return round.Certificate.Incarnation
 		}
 	}
