@@ -7,6 +7,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CO751](bugs/CO751-dropped-handover-is-certified-later.md) | A handover that was dropped, and certified after a second rollback, proves served rounds `skipped` | partly fixed. An endorsed handover now restarts the next committee. One that logged votes complete does not, and a round can then get two values | expected failure: `TestKnownLateCertificateOfADroppedHandoverSkipsServedRounds`, beside `TestRoundsAfterAnEndorsedHandoverAreUnknown` (`internal/protocol/replica`) |
 | [KN24](bugs/KN24-restart-of-a-needed-member-loses-a-round.md) | The restart of a member that the quorum needs loses the round in progress | open. It takes a fault beyond the budget, and costs one round | expected failure: `TestKnownRestartOfANeededMemberLosesTheRoundInProgress` (`internal/protocol/replica`) |
 | [CL103](bugs/CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | open. At a validator's request limit, each history reader without keep-alive, as behind a default nginx, delays the latest price on a new connection by 1 ms. | expected failure: `TestKnownReadsOnNewConnectionsDelayOtherRequests` (`internal/api/httpserver`) |
 | [CL305](go-sdk-layers.md) | The last price of a pair that was delisted in format 1 is expensive | open. It loads every committee of version 1: 53 requests and 2.8 MB for 50 committees of 120 members. | `TestCostOfAReadIsIndependentOfTheLengthOfHistory` (`client`) |

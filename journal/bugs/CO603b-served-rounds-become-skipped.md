@@ -15,4 +15,6 @@ KN2's second schedule, ticks that are echoed across a handover, was fixed as CO4
 
 Raising the next committee's incarnation directly would be simpler. But members that hold the certificate would sign in the old incarnation, and the two groups would certify the same round numbers.
 
-**Cost.** One more restart after a crash in the round of a handover, unless an [endorsement](../endorsements.md) arrives first. That restart starts at once, because its round is already due.
+A tester then broke the second case with two rollbacks: see [CO751](CO751-dropped-handover-is-certified-later.md).
+
+**Cost.** One more restart after a crash in the round of a handover. That restart starts at once, because its round is already due.
