@@ -700,3 +700,4 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP708](bugs/OP708-waiting-join-splits-handover.md) | While a join waited for its nodes, every other change took its own epoch | fixed | `TestJoinWhoseNodesAreAbsentStaysOutOfTheCombination` (`internal/proposals`) |
 | [KN19](bugs/KN19-doctor-before-the-switch.md) | The new `doctor` said that a validator of an old release had no prices | fixed | `TestPricesOfAValidatorWithoutEstimatesCount` (`internal/cli/doctor`) |
 | [SO756](bugs/SO756-slow-history-shields-accounts.md) | Slow history kept the example engine from ever learning a last bound | fixed. No release had it | `TestLastUpperBoundIncludesSkippedRounds` (`examples/liquidator/engine`) |
+| [SO752](bugs/SO752-closed-source-cancels-exclusions.md) | Beside a closed source, discovery excluded nothing in a conflict | fixed | `TestClosedSourceWithoutPairsLeavesEveryPairUnconfirmed`, `TestGroupsOfDiscovery` (`internal/feed`) |

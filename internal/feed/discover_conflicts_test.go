@@ -60,7 +60,7 @@ func TestGroupsOfDiscovery(t *testing.T) {
 		"an entry without a quote excludes nobody": {"symbols.X-USD.symbol = 'XUSD'", []string{"XUSD 0", "XUSD 1", "XUSD 7", "XUSD 7"},
 			"no_quote disagreement unconfirmed unconfirmed"},
 		"two missing quotes may agree with each other": {"", []string{"XUSD 0", "XUSD 0", "XUSD 1", "XUSD 1.1"},
-			"no_quote no_quote disagreement disagreement"},
+			"no_quote! no_quote! disagreement! disagreement!"},
 		"small gaps do not add up": {"", []string{"XUSD 100", "XUSD 104", "XUSDT 108", "XUSDT 112"},
 			"disagreement! disagreement! disagreement! disagreement!"},
 	} {
@@ -130,6 +130,8 @@ func TestClosedSourceWithoutPairsLeavesEveryPairUnconfirmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		states := discoverStates(t, config, serveMarkets("RONUSD 0.2", "RONUSDT 2", "RONUSDT 2", "RONUSDT 2"), "RON-USD")
 		require.Equal(t, "unconfirmed unconfirmed unconfirmed", states["RON-USD"])
+		states = discoverStates(t, config, serveMarkets("YUSD 1", "XUSD 7", "XUSDT 1", "XUSDT 1"), "X-USD")
+		require.Equal(t, "disagreement! disagreement! disagreement!", states["X-USD"], "a conflict without a winner")
 	})
 }
 

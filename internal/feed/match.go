@@ -396,7 +396,12 @@ func (m *matcher) compareMatches(matches []Match, closedSource string) int {
 	isUndecided := closedSource != "" || selected != nil && !m.outvotesMissing(selected, groups, missing)
 	isConfirmed := m.countVendors(selected) >= 2 && !isUndecided || hasConfiguredMatch(selected)
 	// An exclusion must not leave the pair to two vendors that may mean another asset.
-	canExclude := isConfirmed || selected == nil && closedSource == "" && m.countVendors(missing) < 2
+	canExclude := isConfirmed || selected == nil
+	if selected == nil && len(groups) > 0 && m.countVendors(missing) >= 2 {
+		for _, match := range missing {
+			match.flag(match.State, "the other vendors disagree")
+		}
+	}
 	for index, group := range groups {
 		// The reference is a vendor of the selected group, or else of another one.
 		reference := groups[(index+1)%len(groups)][0]

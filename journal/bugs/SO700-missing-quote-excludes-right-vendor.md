@@ -8,7 +8,7 @@
 
 **Cause.** The winning group was compared with each opponent and each missing source alone, although they may agree. Its opponents were excluded even if it was not confirmed.
 
-**Fix.** All missing sources count as members of each opposing group. A conflict writes exclusions only if its winner is confirmed, or if it has no winner, no closed source and at most one missing vendor.
-Otherwise it is flagged, and the entries stay. Excluding the missing sources too was the other option, but a delisted book would then have kept the others excluded for good (SO706).
+**Fix.** All missing sources count as members of each opposing group. A conflict writes exclusions only if its winner is confirmed, or if it has no winner. In that case two or more missing vendors are excluded too.
+Otherwise it is flagged, and the entries stay. My first rule excluded nobody in a conflict beside a closed source, which was [SO752](SO752-closed-source-cancels-exclusions.md).
 
 **Cost.** Two vendors without a price keep a pair `unconfirmed`.

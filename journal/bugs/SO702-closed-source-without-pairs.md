@@ -10,4 +10,4 @@
 
 **Fix.** It counts for every pair that it may price.
 
-**Cost.** While a source without `pairs` is closed, discovery changes no entry. The table names that source.
+**Cost.** While a source without `pairs` is closed, discovery confirms no symbol. The table names that source.
