@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/signal"
 	"slices"
@@ -85,6 +86,12 @@ func (l *liquidator) processRound(round engine.Round) (err error) {
 	case round.IsStale:
 		fmt.Fprintf(l.output, "round %d: stale, no liquidations\n", round.Number)
 	case l.book != nil:
+		for pair, upper := range round.LastUpperBounds {
+			if math.IsInf(upper, 1) {
+				fmt.Fprintf(l.log, "round %d: cannot read the skipped rounds of %s, so accounts with that collateral stay open\n",
+					round.Number, pair)
+			}
+		}
 		startedAt := time.Now()
 		result, err := l.book.Remargin(round)
 		if err != nil {

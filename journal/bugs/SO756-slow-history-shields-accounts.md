@@ -8,4 +8,4 @@
 
 **Cause.** The engine canceled the read after its wait of 1 s. The manuals' engines let it run, but had a related flaw: the rounds that passed during a search counted as missed, so a search that took longer than a period never caught up.
 
-**Fix.** The read continues in the background. All three engines now remember from which round on they have seen every one, and search only up to there.
+**Fix.** The read continues in the background, and the command logs each pair that still waits for it. All three engines now remember from which round on they have seen every one, and search only up to there.
