@@ -100,9 +100,12 @@ func (r candleRequest) countCompletePrefix(candles []Candle) int {
 	return len(candles)
 }
 
-// readCandlePage returns an incomplete candle of a closed interval only if no endpoint has a complete one.
+// readCandlePage returns an incomplete candle of a closed interval only if no endpoint supplies a complete one
+// within half a RequestTimeout after it.
 func (c *Client) readCandlePage(ctx context.Context, request candleRequest) (result page[Candle], err error) {
 	var best page[Candle] // Only a bulk read writes it, whose attempts never overlap.
+	searchCtx, endSearch := context.WithCancel(ctx)
+	defer endSearch()
 	countRounds := func(candle Candle) uint64 { return candle.PricedCount + candle.Gaps.NoPrice + candle.Gaps.NotListed }
 	attempt := func(ctx context.Context, e *apiclient.Client) (page[Candle], error) {
 		answer, err := c.fetchCandles(ctx, e, request)
@@ -114,18 +117,21 @@ func (c *Client) readCandlePage(ctx context.Context, request candleRequest) (res
 			return answer, nil
 		case count > 0:
 			return page[Candle]{answer.items[:count], answer.items[count].StartMs}, nil
-		case best.items == nil || countRounds(answer.items[0]) > countRounds(best.items[0]):
+		case best.items == nil:
+			best = answer
+			time.AfterFunc(c.options.RequestTimeout/2, endSearch)
+		case countRounds(answer.items[0]) > countRounds(best.items[0]):
 			best = answer
 		}
 		return answer, fmt.Errorf("the candle at %s is %w", formatTime(request.window.fromMs), ErrIncomplete)
 	}
 	if window := request.window; request.needsProofs {
 		lastRound := c.genesis.RoundAt(min(window.toMs, window.fromMs+provenPageCandles*request.intervalMs))
-		result, err = readHistory(ctx, c, failover.BulkRead, lastRound, attempt)
+		result, err = readHistory(searchCtx, c, failover.BulkRead, lastRound, attempt)
 	} else {
-		result, err = tryEndpoints(ctx, c, failover.BulkRead, attempt)
+		result, err = tryEndpoints(searchCtx, c, failover.BulkRead, attempt)
 	}
-	if !errors.Is(err, ErrIncomplete) || errors.Is(err, ErrFork) || ctx.Err() != nil {
+	if err == nil || best.items == nil || errors.Is(err, ErrFork) || errors.Is(err, ErrTruncated) || ctx.Err() != nil {
 		return result, err
 	}
 	return best, nil

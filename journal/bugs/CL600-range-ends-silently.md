@@ -18,3 +18,4 @@ Two leads of the same testers are fixed with them. `oracle watch --count 1` exit
 To fail only at a stale round leaves up to 75 s in which a window that has ended silently lacks rounds. So a window that has ended also fails if a round that was due in it is over 5 s late.
 
 **Cost.** Candles and the unverified history read the latest round first, unless the checkpoint is already later than the range.
+The search for a complete candle first had no limit of its own, and `make faultproxy` (restarts, seed 31) took 13 s beside a slow endpoint. It now ends after half a request timeout.

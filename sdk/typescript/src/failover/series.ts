@@ -218,12 +218,13 @@ async function readProvenCandlePage(verifier: Verifier, source: Source, window: 
 const countRounds = (page: Page<Candle> | undefined) =>
   page?.items.slice(0, 1).reduce((sum, { pricedCount, gaps }) => sum + pricedCount + gaps.noPrice + gaps.notListed, 0) ?? -1;
 
-/** Returns an incomplete candle of a closed interval only if no endpoint has a complete one. */
+/** Returns an incomplete candle of a closed interval only if no endpoint supplies a complete one within half a request timeout. */
 async function readCandlePage(reader: Reader, window: PairWindow, query: CandleQuery, needsProofs: boolean, signal: Signal) {
   const { verifier } = reader;
   const lacksRounds = ({ isComplete, startMs }: Candle) =>
     !isComplete && Math.min(startMs + query.intervalMs, window.toMs) <= query.newest.timestamp_ms + 1;
   let best: Page<Candle> | undefined;
+  const scope = new RequestScope(signal);
   const readPage = async (source: Source): Promise<Page<Candle>> => {
     const page = await (needsProofs
       ? readProvenCandlePage(verifier, source, window, query)
@@ -231,13 +232,19 @@ async function readCandlePage(reader: Reader, window: PairWindow, query: CandleQ
     const index = verifier.endpointSet.endpoints.length > 1 ? page.items.findIndex(lacksRounds) : -1;
     if (index < 0) return page;
     if (index > 0) return { items: page.items.slice(0, index), nextFromMs: window.fromMs + index * query.intervalMs };
+    if (best === undefined) scope.startTimeout(verifier.endpointSet.requestTimeoutMs / 2);
     if (countRounds(page) > countRounds(best)) best = page;
     throw new PrunedError(`the candle at ${window.fromMs} is incomplete`);
   };
-  return reader.runRead("range", signal, readPage).catch((error: unknown) => {
+  try {
+    return await reader.runRead("range", scope.signal, readPage);
+  } catch (error) {
+    signal?.throwIfAborted();
     if (error instanceof EndpointError && best !== undefined) return best;
     throw error;
-  });
+  } finally {
+    scope.close();
+  }
 }
 
 export const iterateCandles = (reader: Reader, window: PairWindow, intervalMs: number, needsProofs: boolean, signal: Signal) =>
