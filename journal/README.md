@@ -63,6 +63,7 @@ Each file records one design decision: the problem, every option with its number
 ## Prices
 
 - [Interval fusion instead of a vote](interval-fusion.md)
+- [Price rules that dismiss no move](sound-price-rules.md)
 - [The vote: accepted ranges and moves](sampling.md)
 - [Detecting frozen quotes](staleness.md)
 - [The history of the quotes: restarts, short histories, clocks and pauses](quote-history.md)
@@ -162,6 +163,7 @@ Each file records one design decision: the problem, every option with its number
 - [Replaced tests of the lab, the check and the example engine](replaced-tests-lab.md)
 - [Tests replaced with overlapping rounds](replaced-tests-overlap.md)
 - [Replaced tests of the pacer](replaced-tests-pacing.md)
+- [Tests that the sound price rules replaced](replaced-tests-prices.md)
 - [Replaced tests: proposals](replaced-tests-proposals.md)
 - [Tests replaced with the file forensics and the override](replaced-tests-recovery.md)
 - [Tests of 9cdf2d5 that no other list names](replaced-tests-renamed.md)

@@ -37,9 +37,9 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP301](costs-of-a-start.md) | The documented rolling restart unprices pairs | partly fixed. With `oracle ok-to-stop`, no pair lost its bounds in 136 rounds at 4,000 pairs, but up to 74 thin pairs lost their firm price. That loss is [an assumption](review-unlinked-rounds.md#the-proof-for-op301) while the member is absent. Its warm-up of up to 10 s prolongs it. In one of 99 small runs, one pair had no price for a round, which is not traced and did not recur in 350. | `TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice` (`test`), `TestFirmPriceThatNeedsOneMemberIsLostWithItsReport` (`chain`) |
 | [OP400](separate-signer.md) | A standby fetches each round's uncoded reveals from any validator, not from its own active node, which could load 100 Mbit/s uplinks at 4,000 pairs if most members run one (calculated) | open. | no test |
 | [OP423](proposals-through-the-network.md#removals-beside-other-changes) | A removal that gets its quorum while another change is pending takes effect one epoch later | partly fixed. A listing is pending only in the last tenth of an epoch, also if it is approved as a file. A change of members can be pending for the whole epoch. | `TestListingThatIsApprovedAsAFileLeavesTheHandoverToARemoval`, and `TestRemovalIsApprovedBesideAPendingListing`, which asserts today's behavior (`internal/proposals`) |
-| [SO83](bugs/SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | open. In a trend, 125 of 130 reports beside a noisy vendor are not firm. | `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
+| [SO83](bugs/SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | open. Beside a noisy vendor, 227 of 260 reports are not firm in a calm market, and 125 of 130 in a trend. | `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
 | [SO92](bugs/SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | open. 9 of 15 reports are not firm. | `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
-| [SO134](bugs/SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | open. 9 of 16 reports are not firm. | `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
+| [SO134](bugs/SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | open. None of 16 reports is firm. | `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
 | [SO137](bugs/SO137-depeg-without-a-rate-unprices.md) | a depeg with wide books unprices quiet direct pairs | open. It has returned with interval fusion, which does not net the moves of a wide rate and its converted book. The report has bounds around the market, but is not firm. | `TestKnownDepegOfAWideRateWidensQuietDirectBooks` (`internal/feed`) |
 | [SO142](bugs/SO142-backdated-entries-unprice.md) | backdated entries of one polled vendor unprice quiet books | open. A backdated error in the final poll still causes an abstention. | `TestKnownBackdatedErrorInTheFinalPollUnpricesQuietBooks` (`internal/feed`) |
 | [SO213](bugs/SO213-flicker-of-both-sides.md) | a wide book whose sides both flicker unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerOfBothSidesUnpricesQuietBooks` (`internal/feed`) |
@@ -48,6 +48,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO280](bugs/SO280-fewer-firm-reports.md) | Fewer reports are firm than under the vote | open. One validator has 83% firm reports instead of 87% with three healthy vendors, and 96.7% instead of 97.9% with five. | `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`) |
 | [SO283](bugs/SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`) |
 | [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`) |
+| [SO607](bugs/SO607-outlier-erases-a-crash.md) | One outlier erased a crash that the validators had already seen | partly fixed. Frequent outliers of the only vendor that is not frozen can still hide a move from the bounds, in 7 of 124,290 random reports. | `TestOutlierErasesNoEarlierMoveOfItsVendor`, and the expected failure `TestKnownFrequentOutliersBesideFrozenVendorsHideAMove` (`internal/feed`) |
+| [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | partly fixed. A fall that begins after the start of the last poll is missed. | `TestBoundsOfLateObservationsContainAFallingMarket`, and the expected failure `TestKnownSlowPollsMissTheStartOfAFall` (`internal/feed`) |
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`) |
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | open | the expected failure `TestKnownLogThatAPowerLossDestroysKeepsItsMemberOut` (`internal/protocol/scenarios/recovery`) |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | open | the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
@@ -74,8 +76,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [KE3](bugs/KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | assumption. The random case is fixed, and the age shows the rest. A healthy market gives the same input: one busy book and two quiet ones at a constant price. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE5](bugs/KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | assumption. The age shows the silence. A healthy market gives the same input: a quiet pair between two orders. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | assumption. A healthy market gives the same input: two timely vendors, a right clock, and one wrong vendor. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | assumption. The case of a rate's last vendor is fixed. Two vendors that freeze a rate while their converted books go on look like a move of the asset with one wrong vendor. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, and the expected failure `TestKnownActiveBooksFollowAFrozenRate` (`internal/feed`) |
-| [KE9](bugs/KE9-outvoted-vendor-ignored.md) | a vendor that is wrong on many pairs cannot show a real move | assumption. The case has no firm price, but its bounds miss the market. A healthy market gives the same input: two quiet books beside a vendor that stays wrong. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | assumption. The case of a rate's last vendor is fixed. Two vendors that freeze a rate while their converted books go on look like a move of the asset with one wrong vendor. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`) |
 | [KE11](bugs/KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | assumption. Dispersed venues are fixed, except SO281. A healthy market gives the same input: two right vendors and a wrong one, or no move after the last trade. | `TestBoundsCoverDispersedVenues` (`internal/feed`), `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestKnownLastTradesMissALaterMove` (`internal/feed`) |
 | [KE12](bugs/KE12-early-round-looks-fresh.md) | A round that was certified early later looked fresh to the SDKs | assumption. A round that was certified early has the bytes of a timely one. | `TestEarlyRoundIsFreshForANewClientOnlyAtItsDate` (`client`) |
 | [KE13](bugs/KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | assumption. A wiped gateway waits by the members' clock, as an upstream reports it. All clocks that it sees can be wrong together. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`) |
@@ -90,7 +91,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP122](bugs/OP122-old-copies-ignore-new-members.md) | old copies did not wait for members that joined later | assumption. If a third is rolled back across a handover, a node that knows of it must be reachable during the [discovery](discovery.md). Otherwise both committees publish. | `TestForkRaisesTheAlarmAndIsResolved`, `TestSnapshotsOfAllHomesLoseNoRoundOfTheGateway` (`test/operations`) |
 | [OP235](bugs/OP235-answer-before-queued-votes.md) | an override drops a round that only a paused member's sockets hold | assumption. After an accepted loss, a round stays in the chain only if a reachable validator, a gateway in `peer.gateways` or a restore supplies it. Otherwise it is `unknown`, and never gets another value. | `TestAcceptedLossOfTheNewestRoundMakesItAnOrphan` (`test/operations`) |
 | [SO61](bugs/SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | assumption. The onset is the same input as a freeze of the other vendors before a move, so that round is not firm. | `TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound` (`internal/feed`) |
-| [SO73](bugs/SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | assumption. A healthy market gives the same input: two quiet books with a new order beside a wrong vendor. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [SO143](bugs/SO143-wrong-vendor-at-a-first-start.md) | a vendor that is wrong from a first start unprices quiet books | assumption. Two vendors that are frozen behind replicas, beside a right one, give the same input. | `TestVendorThatIsWrongFromTheStartEqualsFrozenReplicas` (`internal/feed`) |
 | [SO282](bugs/SO282-lying-third-widens-bounds.md) | A lying third beside a few abstentions leaves no usable bounds | assumption. The same reveals result if the faulty third joins up to 41 misled members at a frozen price, which must not be certified. | `TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers` (`chain`) |
 
@@ -624,6 +624,22 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [RV14](bugs/RV14-checks-that-could-not-fail.md) | Checks that could not fail (RV14 to RV16, SC5), and a timed check beside other tests (RV7) | fixed | See its file |
 | [SO601, CL601, US600](bugs/SO601-restarted-engine-loses-last-bound.md) | After its own restart, the documented engine liquidated a healthy account | fixed | `TestEverySnippetOfTheManualRuns` (`examples`), `sdk/typescript/test/live/readme-engine.test.ts` |
 | [KN12](bugs/KN12-margin-of-format-1.md) | The liquidation rule's margin for format 1 was below a measured error | fixed. An asset that doubles without bounds remains the rule's assumption | `TestNewQuoteConvertsBothFormats` (`examples/liquidator/engine`) |
+| [SO600](bugs/SO600-inverted-wide-book.md) | The interval of an inverted wide book excluded its own bid | fixed | `TestBoundsOfInvertedWideBooksContainTheMarket` (`internal/feed`) |
+| [SO602](bugs/SO602-earlier-outliers-hide-a-crash.md) | Outliers of two sizes made every later move of their vendor count as noise | fixed | `TestEarlierOutliersHideNoFall` (`internal/feed`) |
+| [SO603](bugs/SO603-stopped-vendor-holds-the-bounds.md) | After a gap, one cancel-only vendor held the upper bound at the old price | fixed | `TestStoppedVendorDisputesNoGapForOverAMinute` (`internal/feed`) |
+| [SO604](bugs/SO604-one-rate-vendor-hides-a-depeg.md) | One wrong vendor of a rate hid a depeg from frozen direct books | fixed | `TestOneWrongVendorOfARateHidesNoDepeg` (`internal/feed`) |
+| [SO605](bugs/SO605-restart-forgets-the-right-vendor.md) | After a graceful restart, frozen vendors set a firm price until the right vendor's first message | fixed | `TestFrozenBooksSetNoPriceAfterAGapInTheRightStream` (`internal/feed`) |
+| [SO606](bugs/SO606-orders-in-closed-hours.md) | Quotes from outside a source's schedule became evidence at the opening | fixed | `TestClosedMarketHasNoPriceAndIsNoFault` (`internal/feed`) |
+| [SO608](bugs/SO608-simultaneous-outliers.md) | Independent outliers coincided during an outage, and set a firm price | fixed | `TestSimultaneousOutliersSetNoFirmPrice` (`internal/feed`) |
+| [SO609](bugs/SO609-shared-freeze-at-a-long-period.md) | A shared freeze left the old price firm for a round at a period of 30 s | fixed | `TestStreamsShowASharedFreezeWithinSecondsAtALongPeriod` (`internal/feed`) |
+| [SO610](bugs/SO610-estimate-stays-at-the-frozen-price.md) | Members that had seen a crash still estimated the frozen price | fixed | `TestEstimateFollowsAMoveThatNoLaterOrderRefutes` (`internal/feed`) |
+| [SO750](bugs/SO750-short-stall-unprices-quiet-pairs.md) | A lull of 5 s between two samples removed the estimate of every quiet pair | fixed | `TestLullOfBusyPairsLeavesAQuietPairPriced` (`internal/feed`) |
+| [SO751](bugs/SO751-reconnection-unprices-quiet-pairs.md) | Each reconnection without snapshots removed the estimate of quiet pairs | fixed | `TestImmediateReconnectionLeavesAQuietPairPriced` (`internal/feed`) |
+| [SO754](bugs/SO754-one-slow-vendor-gets-no-drift.md) | Beside frozen vendors, the slow polls of the right one got no drift | fixed | `TestBoundsContinueTheFallOfTheOnlyVendorThatIsNotFrozen` (`internal/feed`) |
+| [SO755](bugs/SO755-dip-delays-a-gap.md) | A real dip in one pair delayed the price of every other pair after a gap | fixed | `TestSmallDipDelaysNoPriceAfterALargeGap` (`internal/feed`) |
+| [SO757](bugs/SO757-one-outlier-sets-the-estimate.md) | One vendor's outlier became the estimate of a quiet pair | fixed | `TestOneOutlierBarelyMovesTheEstimateOfAQuietPair` (`internal/feed`) |
+| [KE9](bugs/KE9-outvoted-vendor-ignored.md) | a vendor that is wrong on many pairs cannot show a real move | fixed. A quote covers a contradicting book that has stepped since its date. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [SO73](bugs/SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | fixed. A quiet book needs two orders against a dissent. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [SO700](bugs/SO700-missing-quote-excludes-right-vendor.md) | A missing quote during discovery gave another asset a firm price | fixed | `TestGroupsOfDiscovery` (`internal/feed`) |
 | [SO701](bugs/SO701-discovery-ignores-a-mapped-symbol.md) | Discovery mapped a pair to a symbol that the operator had declared to be another asset | fixed | `TestSymbolThatTheOperatorMapsToAnotherAssetIsNotDiscovered` (`internal/feed`) |
 | [SO702](bugs/SO702-closed-source-without-pairs.md) | A closed source without `pairs` let a token take a currency pair | fixed | `TestClosedSourceWithoutPairsLeavesEveryPairUnconfirmed` (`internal/feed`) |

@@ -2,7 +2,8 @@
 
 All are in `internal/feed`. [The rules](sound-price-rules.md) withhold a firm price in inputs that a frozen market can also produce.
 Each test below keeps its input, and still rejects every wrong price. Where it required a firm price, it now requires bounds around the market, or states the higher count.
-A limit that was raised is a cost of the rules, and is no stricter test.
+Most rows are therefore costs of the rules: the old tests were not wrong, and the new ones are weaker. An independent review (a model) found the old expectation wrong only in
+`TestClosedMarketHasNoPriceAndIsNoFault` and `TestWildOutliersOnManyPairsLeaveAQuietPairPriced`, and no test that accepts a wrong price which it rejected before.
 
 | Test | Rule | Before | Now |
 |---|---|---|---|
@@ -12,12 +13,10 @@ A limit that was raised is a cost of the rules, and is no stricter test.
 | `TestNoisyVendorLeavesBooksWithFewOrdersPriced`, now `TestKnownNoisyVendorUnpricesBooksWithFewOrders` | 1a | At most 2 reports are not firm | 227, an expected failure of SO83. Each must have bounds around the market |
 | `TestNoisyStreamLeavesAPolledRatePriced`, now `TestKnownNoisyStreamUnpricesAPolledRate`; `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` | 1a | 0 and 9 of 16 | 16 and 16, expected failures of SO134. Each must have bounds around the market |
 | `TestDipsBetweenPollsMakeNoStreamNoisy`, `TestNoiseInOtherPairsExplainsNoUnobservedDip` | 1b | Firm 100 after the dips, and no price after the fall | Bounds around 100, and then no price and bounds around 97 |
-| `TestKnownTimestampThatWasAheadLetsNoiseUnpriceBusyBooks` | 1b | Bounds of at most 135 bps | 420 bps |
+| `TestKnownTimestampThatWasAheadLetsNoiseUnpriceBusyBooks` | 1b | Bounds of at most 135 bps | 940 bps |
 | `TestNoisyVendorOfARateLeavesDirectBooksPriced`, now `TestKnownNoisyVendorOfARateUnpricesDirectBooks` | 1c | 0 of 15 | 9, an expected failure of SO92. Each must have bounds around the market |
-| `TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced` | 1b, 1d | The model calls a price safe one order after a dissent. Not firm: 394, 697, 635 and 720 of 1,600; 36 safe ones | Two orders. 682, 1,008, 673 and 768; 44. The limit of 4 missing safe prices with narrow spreads is unchanged |
+| `TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced` | 1b, 1d | The model calls a price safe one order after a dissent. Not firm: 394, 697, 635 and 720 of 1,600; 36 safe ones | Two orders. 682, 1,008, 678 and 775; 46. With narrow spreads, 5 safe prices may be missing instead of 4. Under the old model, 124 were missing after the bias |
 | `TestReplayOfTheDepegRecording`, three markets | 1d | 4.6% of the BTC reports have no safe price | 5.3% |
-| `TestHealthyPairsArePricedAtRealUpdateRates`, last trades | several | 99.0% of the safe prices are firm | 98.9% |
-| `TestOnlyACrashMakesQuietBooksAwaitAnOrder`, now `TestRestartBesideAFailedVendorMakesQuietBooksAwaitAnOrder` | 2 | Firm after a graceful stop | No price, as after a crash. The firm price was SO605 |
 | `TestQuietPairsStayPricedAcrossACleanRestart` | 2 | 487 of 8,000 are not firm, 83 of them safe | 640 and 88. The model needs one order after the restart beside a stream without snapshots |
 | `TestClosedMarketHasNoPriceAndIsNoFault` | 2 | Firm at the instant of the opening | No price then, and firm one round later. The firm price was SO606 |
 | `TestCrashAndDepegAreReportedInTheNextRound` | 3 | A gap by a factor of a million is firm in the next round | Those pairs need bounds around the market for three rounds, and are firm from then on. The depeg must be firm at once, as before |

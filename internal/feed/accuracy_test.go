@@ -129,7 +129,7 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 						minPricedShare = 0.998
 					}
 					feed.ExpectShareBelowTarget(t, "SO280", steady.getPricedShare(), minPricedShare,
-						map[bool]float64{false: 0.97, true: 0.989}[isLastTrade])
+						map[bool]float64{false: 0.97, true: 0.99}[isLastTrade])
 					expectShareBelowFloor(t, steady, map[bool]float64{false: 0.999, true: 0.9913}[isLastTrade],
 						map[bool]float64{false: 0.825, true: 0.92}[isLastTrade])
 					if !isLastTrade {
@@ -192,10 +192,10 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 		{market.KindVendorBias, market.SpreadsNarrow}:    0.425,
 		{market.KindVendorBias, market.SpreadsReal}:      0.626,
 		{market.KindVendorOutlier, market.SpreadsNarrow}: 0.419,
-		{market.KindVendorOutlier, market.SpreadsReal}:   0.472,
+		{market.KindVendorOutlier, market.SpreadsReal}:   0.476,
 	}
 	// maxAbstentionCounts is indexed like the faults.
-	maxAbstentionCounts := map[string][]int{market.SpreadsNarrow: {682, 673}, market.SpreadsReal: {1008, 768, 162, 114}}
+	maxAbstentionCounts := map[string][]int{market.SpreadsNarrow: {682, 678}, market.SpreadsReal: {1008, 775, 162, 114}}
 	var unpricedCountAtRealSpreads int
 	for faultIndex, fault := range []market.Fault{
 		{Kind: market.KindVendorBias, BiasBps: 300},
@@ -222,7 +222,7 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 				if spreads == market.SpreadsReal {
 					unpricedCountAtRealSpreads += result.unpricedCount
 				} else {
-					require.LessOrEqual(t, result.unpricedCount, 4, "%+v", fault)
+					require.LessOrEqual(t, result.unpricedCount, 5, "%+v", fault)
 				}
 				// A quiet pair awaits two new orders after a vendor's jump, and a thin one lacks two narrow books.
 				maxUnsafeShare := map[bool]float64{false: 0.3, true: 0.002}[fault.Kind == market.KindVendorFreeze]
@@ -243,7 +243,7 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 			})
 		}
 	}
-	feed.ExpectExcessAbstentions(t, "SO280", unpricedCountAtRealSpreads, 4*4, 44)
+	feed.ExpectExcessAbstentions(t, "SO280", unpricedCountAtRealSpreads, 4*4, 46)
 }
 
 // expectShareBelowFloor counts every missing firm price, also those that safetyModel exempts.

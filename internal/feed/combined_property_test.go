@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,8 +49,9 @@ type combinedVendor struct {
 	// The vendor freezes X at frozenAt, or multiplies it by bias from biasedAt. Zero means never.
 	frozenAt, biasedAt time.Duration
 	bias               float64
-	// outlierFactors has the sizes of the outliers, which are 5% of its books of X from combinedFaultsAt on.
+	// outlierFactors has the sizes of the outliers, which are outlierShare of its books of X from combinedFaultsAt on.
 	outlierFactors []float64
+	outlierShare   float64
 }
 
 // combinedCase has one wrong vendor, or frozen vendors beside one that follows the market, or only outliers.
@@ -57,6 +59,8 @@ type combinedCase struct {
 	assetMoves, rateMoves priceMoves
 	vendors               []combinedVendor
 	restartAt, downtime   time.Duration
+	// rightBookTimes has the times at which the first vendor has served a book that is no outlier.
+	rightBookTimes []time.Duration
 }
 
 func drawCombinedCase(seed uint64) *combinedCase {
@@ -90,6 +94,7 @@ func drawCombinedCase(seed uint64) *combinedCase {
 		}
 		if (faultKind > 0 || index == 0) && random.IntN(3) > 0 {
 			vendor.outlierFactors = [][]float64{{10}, {1000, 1.5}, {1.03, 1.5, 10}}[random.IntN(3)]
+			vendor.outlierShare = []float64{0.05, 0.2}[random.IntN(2)]
 		}
 		vendor.getBooks = func(elapsed time.Duration) bookMap { return c.listBooks(&vendor, elapsed) }
 		c.vendors = append(c.vendors, vendor)
@@ -118,7 +123,7 @@ func (c *combinedCase) computeBook(v *combinedVendor, elapsed time.Duration) (bo
 	}
 	outlierFactor = 1
 	draws := rand.New(rand.NewPCG(v.seed, uint64(max(changedAt, elapsed.Truncate(v.orderInterval)))))
-	if len(v.outlierFactors) > 0 && elapsed > combinedFaultsAt && draws.IntN(20) == 0 {
+	if len(v.outlierFactors) > 0 && elapsed > combinedFaultsAt && draws.Float64() < v.outlierShare {
 		outlierFactor = math.Pow(v.outlierFactors[draws.IntN(len(v.outlierFactors))], float64(1-2*draws.IntN(2)))
 	}
 	return newBook(100*price*outlierFactor, v.spreadBps, max(changedAt, quotedAt.Truncate(v.orderInterval))), outlierFactor
@@ -126,7 +131,10 @@ func (c *combinedCase) computeBook(v *combinedVendor, elapsed time.Duration) (bo
 
 func (c *combinedCase) listBooks(v *combinedVendor, elapsed time.Duration) bookMap {
 	rate, _ := c.rateMoves.computePrice(elapsed)
-	book, _ := c.computeBook(v, elapsed)
+	book, outlierFactor := c.computeBook(v, elapsed)
+	if v.seed == c.vendors[0].seed && outlierFactor == 1 {
+		c.rightBookTimes = append(c.rightBookTimes, elapsed)
+	}
 	currency := map[bool]string{false: "USD", true: "USDT"}[v.isConverted]
 	symbol := "X-" + currency
 	if v.isInverted {
@@ -138,8 +146,9 @@ func (c *combinedCase) listBooks(v *combinedVendor, elapsed time.Duration) bookM
 // findMiss describes bounds that are over 50 bps from every price that the market has had in the last blindTime.
 func (c *combinedCase) findMiss(status PairStatus, elapsed, blindTime time.Duration) error {
 	lowest, highest := math.Inf(1), 0.0
-	for age := time.Duration(0); age <= blindTime; age += 50 * time.Millisecond {
-		lowest, highest = min(lowest, c.getPrice(elapsed-age)), max(highest, c.getPrice(elapsed-age))
+	for age := time.Duration(0); age < blindTime+50*time.Millisecond; age += 50 * time.Millisecond {
+		price := c.getPrice(elapsed - min(age, blindTime))
+		lowest, highest = min(lowest, price), max(highest, price)
 	}
 	if status.Estimate == chain.NoPrice || !(status.LowerBound.Float64() > highest*1.005 || status.UpperBound.Float64() < lowest/1.005) {
 		return nil
@@ -148,8 +157,17 @@ func (c *combinedCase) findMiss(status PairStatus, elapsed, blindTime time.Durat
 	return fmt.Errorf("at %s the market is %v, and the report is %s", elapsed, c.getPrice(elapsed), text)
 }
 
-// measureBlindTime returns the age of the slowest poll at a sample. No rule can see a move that begins later.
-func (c *combinedCase) measureBlindTime() (blindTime time.Duration) {
+// measureBlindTime returns the time before elapsed in which no vendor may have shown a move. That is the age of the slowest poll,
+// or beside frozen vendors that of the last right book.
+func (c *combinedCase) measureBlindTime(elapsed time.Duration) (blindTime time.Duration) {
+	if frozenAt := c.vendors[1].frozenAt; frozenAt != 0 && frozenAt < elapsed {
+		for _, servedAt := range slices.Backward(c.rightBookTimes) {
+			if !c.vendors[0].isPolled || servedAt+c.vendors[0].latency < elapsed {
+				blindTime = elapsed - max(servedAt, frozenAt)
+				break
+			}
+		}
+	}
 	for _, vendor := range c.vendors {
 		if vendor.isPolled {
 			blindTime = max(blindTime, maxBaseLead+vendor.latency*3/2)
@@ -179,8 +197,8 @@ func CheckCombinedFaults(t *testing.T, seed uint64) (sampleCount, boundedCount i
 			if sampleCount++; status.UpperBound.Float64() <= 1.05*status.LowerBound.Float64() {
 				boundedCount++
 			}
-			if miss := c.findMiss(status, elapsed, c.measureBlindTime()); miss != nil {
-				misses = append(misses, fmt.Errorf("%w\n%+v", miss, *c))
+			if miss := c.findMiss(status, elapsed, c.measureBlindTime(elapsed)); miss != nil {
+				misses = append(misses, fmt.Errorf("%w\n%+v %+v %+v", miss, c.assetMoves, c.rateMoves, c.vendors))
 			}
 		}
 	})

@@ -22,7 +22,7 @@ func newFrozenQuietVendor() scriptedVendor {
 // SO607. Two quiet books freeze at 100. The third has an order at each of prices, 5 s apart, of which the first is right.
 func TestOutlierErasesNoEarlierMoveOfItsVendor(t *testing.T) {
 	for _, prices := range [][]float64{
-		{20, 20}, {20, 20, 20, 200}, {80, 800}, {80, 80, 800, 800}, {80, 80, 120}, {90, 90, 108}, {80, 80, 100}, {66.7, 66.7, 100.05},
+		{20, 200}, {20, 20, 20, 200}, {80, 800}, {80, 80, 800, 800}, {80, 80, 120}, {90, 90, 108}, {80, 80, 100}, {66.7, 66.7, 100.05},
 	} {
 		t.Run(fmt.Sprint(prices), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -92,6 +92,9 @@ func TestEstimateFollowsAMoveThatNoLaterOrderRefutes(t *testing.T) {
 		s := startScriptedTest(t, newFrozenQuietVendor(), newFrozenQuietVendor(), thin)
 		requirePrice(t, 0, s.sampleUntil(ambiguousFaultAt+gapPeriod))
 		require.InDelta(t, 98.01, s.feed.Inspect().Pairs[0].Estimate.Float64(), 0.05)
+		// The certified bounds reach only the estimates of such members.
+		s.sampleUntil(ambiguousFaultAt + 3*gapPeriod)
+		require.InDelta(t, 95.1, s.feed.Inspect().Pairs[0].Estimate.Float64(), 0.05)
 	})
 }
 
@@ -143,7 +146,7 @@ func TestFrozenBooksSetNoPriceAfterAGapInTheRightStream(t *testing.T) {
 		"graceful restart": func(s *scriptedTest) { s.restartAfter(10 * time.Second) },
 		"reconnection": func(s *scriptedTest) {
 			s.feed.sources[2].table.HandleWithdrawal("X-USD", stream.ReasonDisconnected)
-			time.Sleep(time.Second)
+			time.Sleep(4 * time.Second)
 			s.feed.sources[2].table.HandleConnection(time.Now())
 		},
 	} {

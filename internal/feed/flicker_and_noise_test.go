@@ -40,7 +40,7 @@ func TestKnownTimestampThatWasAheadLetsNoiseUnpriceBusyBooks(t *testing.T) {
 			if s := startScriptedTest(t, busy, busy, noisy); lead == 0 {
 				requirePrice(t, 100, s.sampleUntil(2*time.Minute))
 			} else {
-				s.expectOnlyBounds("KE21", 2*time.Minute, 420)
+				s.expectOnlyBounds("KE21", 2*time.Minute, 940)
 			}
 		})
 	}

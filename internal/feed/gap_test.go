@@ -310,13 +310,13 @@ func TestRestartDoesNotHideALagBesideASlowClock(t *testing.T) {
 }
 
 // Two quiet books have their last order before a restart, after which the third vendor is down.
-func TestRestartBesideAFailedVendorMakesQuietBooksAwaitAnOrder(t *testing.T) {
+func TestOnlyACrashMakesQuietBooksAwaitAnOrder(t *testing.T) {
 	for name, test := range map[string]struct {
 		// betweenStarts receives the path of the file that the first stop has saved, and a function that starts a feed.
 		betweenStarts func(t *testing.T, path string, start func() (*Feed, func()))
 		expected      float64
 	}{
-		"stop": {func(*testing.T, string, func() (*Feed, func())) {}, 0},
+		"stop": {func(*testing.T, string, func() (*Feed, func())) {}, 100},
 		"stop, start and crash": {func(t *testing.T, path string, start func() (*Feed, func())) {
 			_, stop := start()
 			synctest.Wait()

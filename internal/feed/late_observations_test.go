@@ -44,6 +44,16 @@ func TestBoundsOfLateObservationsContainAFallingMarket(t *testing.T) {
 	}
 }
 
+// SO754. Only one slow vendor shows the fall.
+func TestBoundsContinueTheFallOfTheOnlyVendorThatIsNotFrozen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getPrice := newFallingPath(ambiguousFaultAt + 10*time.Second)
+		s := startScriptedTest(t, newFrozenQuietVendor(), newFrozenQuietVendor(), newSlowPolledVendor(getPrice))
+		s.sampleUntil(ambiguousFaultAt + gapPeriod)
+		requireBounds(t, s.feed, getPrice(ambiguousFaultAt+gapPeriod), 1300)
+	})
+}
+
 // The fall begins after the start of the last poll.
 func TestKnownSlowPollsMissTheStartOfAFall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -60,7 +60,7 @@ func (m *marketTest) requireRoundOrBounds(t *testing.T, mayBeUncertain func(inde
 			require.InEpsilon(t, truth.Float64(), status.Price.Float64(), 20e-4, "%+v", status)
 			continue
 		}
-		require.NotEqual(t, chain.NoPrice, status.Estimate, "%+v", status)
+		require.InEpsilon(t, truth.Float64(), status.Estimate.Float64(), 0.032, "%+v", status)
 		isMissed := status.LowerBound.Float64() > truth.Float64()*1.002 || status.UpperBound.Float64() < truth.Float64()/1.002
 		require.False(t, isMissed, "expected %s, got %+v", truth, status)
 	}

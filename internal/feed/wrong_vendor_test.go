@@ -113,7 +113,7 @@ func TestBoundsOfAQuietPairCoverAWildOutlier(t *testing.T) {
 			wild := vendorMove{busyPrice: 0.1, quietPrice: quietPrice, movedCount: 9}
 			status := inspectQuietPairAfterEvent(t, wild, vendorMove{}, vendorMove{})
 			require.Equal(t, chain.NoPrice, status.Price)
-			require.NotEqual(t, chain.NoPrice, status.Estimate)
+			require.InEpsilon(t, 100, status.Estimate.Float64(), 0.032)
 			isMissed := status.LowerBound.Float64() > min(100, quietPrice) || status.UpperBound.Float64() < max(100, quietPrice)
 			require.False(t, isMissed, "%+v", status)
 		})

@@ -1,8 +1,8 @@
 # KE7: a depeg multiplies a quote by the wrong rate
 
-- **State:** [fixed](../wrong-firm-prices.md#the-last-vendor-of-a-rate-ke7) for the last vendor of a rate, which set a firm price 11% off with an evidence age of 1 s. The case of two frozen rates has two wrong vendors, and is an assumption, by an independent model-made [review](../review-bounds-and-restarts.md).
+- **State:** assumption. The last vendor of a rate is fixed, and the known seed of two frozen rates passes. Busy books that follow two frozen rates remain two wrong vendors. The account below precedes [the sound price rules](../sound-price-rules.md).
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, and the expected failure `TestKnownActiveBooksFollowAFrozenRate`
+- **Test:** `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice`
 
 A converted move now needs a newer rate, a direct quote, or another pair that implies the rate (SO42). Refusing the direct quote of the last vendor failed: five exchanges then had no price during an outage of Kraken or Coinbase.
 

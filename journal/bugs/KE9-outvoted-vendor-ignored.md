@@ -1,6 +1,6 @@
 # KE9: a vendor that is wrong on many pairs cannot show a real move
 
-- **State:** assumption, checked by an independent model-made [review](../review-bounds-and-restarts.md). The case has no firm price, but its bounds miss the market. A healthy market gives the same input: two quiet books beside a vendor that stays wrong.
+- **State:** fixed. A quote covers a contradicting book entirely if that has stepped since its date. A market that moves exactly to a vendor's constant error is KE3. The account below precedes [the sound price rules](../sound-price-rules.md).
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestAmbiguousInputsSetNoWrongPrice`
 

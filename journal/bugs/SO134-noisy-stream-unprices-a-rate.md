@@ -1,6 +1,6 @@
 # SO134: a noisy vendor of a rate unprices the converted pairs
 
-- **State:** open. 9 of 16 reports are not firm.
+- **State:** open, and worse. Beside a noisy stream, none of 16 reports is firm. The account below precedes [the sound price rules](../sound-price-rules.md).
 - **Found by:** an independent tester (a model)
 - **Test:** `TestKnownNoiseOfBothSignsUnpricesConvertedPairs`
 

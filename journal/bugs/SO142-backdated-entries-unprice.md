@@ -1,6 +1,6 @@
 # SO142: backdated entries of one polled vendor unprice quiet books
 
-- **State:** open. A backdated error in the final poll still causes an abstention.
+- **State:** open, and worse. A backdated error of any size in the final poll causes an abstention. The account below precedes [the sound price rules](../sound-price-rules.md).
 - **Found by:** an independent tester (a model)
 - **Test:** `TestKnownBackdatedErrorInTheFinalPollUnpricesQuietBooks`
 

@@ -1,6 +1,6 @@
 # SO73: an outlier of under 50 bps revives frozen books
 
-- **State:** assumption, checked by an independent model-made [review](../review-bounds-and-restarts.md). A healthy market gives the same input: two quiet books with a new order beside a wrong vendor.
+- **State:** fixed. A quiet book needs two orders against a dissent. Two errors of each frozen book are KE11. The account below precedes [the sound price rules](../sound-price-rules.md).
 - **Found by:** an independent tester (a model)
 - **Test:** `TestAmbiguousInputsSetNoWrongPrice`
 

@@ -1,6 +1,6 @@
 # SO83: a noisy vendor with wide books, or in a trend, unprices books with few orders
 
-- **State:** open. In a trend, 125 of 130 reports beside a noisy vendor are not firm.
+- **State:** open, and worse. Beside a noisy vendor, 227 of 260 reports are not firm in a calm market, and 125 of 130 in a trend. The account below precedes [the sound price rules](../sound-price-rules.md).
 - **Found by:** an independent tester (a model)
 - **Test:** `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend`
 

@@ -1,6 +1,6 @@
 # SO92: the quote that stands for a rate without a price unprices direct books
 
-- **State:** open. 9 of 15 reports are not firm.
+- **State:** open, and worse. 9 of 15 reports are not firm, now also if the rate's other vendor is busy. The account below precedes [the sound price rules](../sound-price-rules.md).
 - **Found by:** an independent tester (a model)
 - **Test:** `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks`
 

@@ -8,6 +8,8 @@ import (
 const (
 	// minConfirmingOrderCount later orders confirm a step. Independent outliers of two vendors do not coincide that many times.
 	minConfirmingOrderCount = 2
+	// maxReturnShare of an outlier may remain after its end, because the market has moved meanwhile.
+	maxReturnShare = 0.05
 	// maxOutlierTime exceeds the interval between two polls. A later return is that of a volatile market.
 	maxOutlierTime = 15 * time.Second
 )
@@ -20,6 +22,8 @@ type stepHistory struct {
 	// origin is the book before the steps that await confirmation, or zero. orderCount counts their confirming orders.
 	origin     Book
 	orderCount int
+	// originValidAt is the validAt of origin.
+	originValidAt Instant
 	// confirmedSides is Quote.sides without outliers. confirmedMidpoint is that of its last book, or zero.
 	confirmedSides    sideHistory
 	confirmedMidpoint float64
@@ -37,8 +41,9 @@ func (h *stepHistory) isUnconfirmedJump(book *Book) bool {
 	return h.hasOrigin() && !isWithin(book.getMidpoint(), h.origin.getMidpoint(), outlierRatio)
 }
 
-// recordUpdate takes an observation whose Book differs from previous. It reports whether that has undone a recent, unconfirmed step.
-func (h *stepHistory) recordUpdate(previous *Book, observation *Observation) (endsOutlier bool) {
+// recordUpdate takes an observation whose Book differs from that of last. It reports whether that has undone a recent, unconfirmed step.
+func (h *stepHistory) recordUpdate(last *evidence, observation *Observation) (endsOutlier bool) {
+	previous := &last.book
 	h.recordConfirmedSides(previous, observation)
 	isStep, isRecent := observation.isApartFrom(previous), observation.At.Sub(h.steppedAt) <= maxOutlierTime
 	if isStep {
@@ -63,19 +68,21 @@ func (h *stepHistory) recordUpdate(previous *Book, observation *Observation) (en
 	}
 	h.origin, h.orderCount = Book{}, 0
 	if isStep {
-		h.origin = *previous
+		h.origin, h.originValidAt = *previous, last.validAt
 	}
 	return false
 }
 
-// recordConfirmedSides adds previous, unless it is an unconfirmed jump, or a spike: a single book, over minStepRatio from
-// the last confirmed one, that observation reverses by over half.
+// recordConfirmedSides adds previous, unless observation returns from it to the last confirmed book, or it is over outlierRatio
+// from that book and still awaits its confirmation.
 func (h *stepHistory) recordConfirmedSides(previous *Book, observation *Observation) {
-	midpoint, confirmed := previous.getMidpoint(), h.confirmedMidpoint
-	isSpike := confirmed != 0 && !isWithin(midpoint, confirmed, minStepRatio) &&
-		math.Abs(math.Log(observation.getMidpoint()/confirmed)) < math.Abs(math.Log(midpoint/confirmed))/2
-	if isSpike || h.isUnconfirmedJump(previous) {
-		return
+	midpoint, next := previous.getMidpoint(), observation.getMidpoint()
+	if confirmed := h.confirmedMidpoint; confirmed != 0 && !isWithin(midpoint, confirmed, minStepRatio) {
+		isReturn := isWithin(next, confirmed, minStepRatio) ||
+			math.Abs(math.Log(next/confirmed)) < maxReturnShare*math.Abs(math.Log(midpoint/confirmed))
+		if isReturn || h.hasOrigin() && !isWithin(midpoint, confirmed, outlierRatio) && !observation.isApartFrom(previous) {
+			return
+		}
 	}
 	h.confirmedMidpoint = midpoint
 	if !observation.hasSamePrices(previous) {
@@ -84,11 +91,33 @@ func (h *stepHistory) recordConfirmedSides(previous *Book, observation *Observat
 }
 
 // measureUnconfirmedStep returns the factors from book, which is the present one, back to the books before a step that may be
-// an outlier. That is any unconfirmed step of a source with recent outliers, and otherwise one by over outlierRatio.
-func (h *stepHistory) measureUnconfirmedStep(book *Book, hasRecentOutlier bool) interval {
-	if !h.hasOrigin() || !hasRecentOutlier && !h.isUnconfirmedJump(book) {
+// an outlier. That is one by over outlierRatio, or by up to the cube of recentOutlierRatio.
+func (h *stepHistory) measureUnconfirmedStep(book *Book, recentOutlierRatio float64) interval {
+	maxRatio := recentOutlierRatio * recentOutlierRatio * recentOutlierRatio
+	if !h.hasOrigin() || !h.isUnconfirmedJump(book) && !isWithin(book.getMidpoint(), h.origin.getMidpoint(), maxRatio) {
 		return noMove
 	}
 	origin, confirmed := h.origin.getMidpoint()/book.getMidpoint(), h.confirmedMidpoint/book.getMidpoint()
 	return newInterval(min(1, origin, confirmed), max(1, origin, confirmed))
+}
+
+// outlierHistory has the size of the largest recent outliers in any quote of a source, and the end of the last one.
+type outlierHistory struct {
+	at    Instant
+	ratio float64
+}
+
+// recordOutlier ignores an outlier that is far smaller than the recent ones.
+func (h *outlierHistory) recordOutlier(at Instant, factor float64) {
+	if ratio, recentRatio := max(factor, 1/factor), h.getRatio(at); ratio*ratio >= recentRatio {
+		h.at, h.ratio = at, max(ratio, recentRatio)
+	}
+}
+
+// getRatio returns 1 without an outlier in the defaultMaxLiveSilence before now.
+func (h *outlierHistory) getRatio(now Instant) float64 {
+	if h.at == 0 || now.Sub(h.at) > defaultMaxLiveSilence {
+		return 1
+	}
+	return h.ratio
 }
