@@ -50,7 +50,7 @@ faultproxy-typescript:
 
 # Power losses and rolling restarts on real processes, which must skip no round.
 deadlines:
-	go test ./test -run 'PowerLossResumes|RollingRestart' -args -deadlines
+	go test ./test -run 'PowerLoss.*Resumes|RollingRestart' -args -deadlines
 
 # The operator's manual, on a network that is over 14 days old.
 operations:

@@ -56,8 +56,8 @@ func TestClusterSurvivesKillsOfAllNodesDuringARound(t *testing.T) {
 }
 
 // requireResumption kills all nodes at a random step, and starts startedCount of them. Those must publish the first round that
-// is due after they are connected.
-func (c *cluster) requireResumption(random *rand.Rand, all []int, startedCount int) {
+// is due once they have been connected for delay.
+func (c *cluster) requireResumption(random *rand.Rand, all []int, startedCount int, delay time.Duration) {
 	period := c.Genesis.Period()
 	c.waitForRandomStep(random, 0, c.getNextRound())
 	c.kill(all...)
@@ -71,7 +71,7 @@ func (c *cluster) requireResumption(random *rand.Rand, all []int, startedCount i
 		})
 	}
 	// Members begin a round before it is due, by less than half a period.
-	expectedRound := c.Genesis.RoundAt(time.Now().Add(period/2).UnixMilli()) + 1
+	expectedRound := c.Genesis.RoundAt(time.Now().Add(delay+period/2).UnixMilli()) + 1
 	round, code := c.waitForAnswer(started[0], expectedRound)
 	require.NotNil(c.t, round, "round %d is %s", expectedRound, code)
 
@@ -80,17 +80,30 @@ func (c *cluster) requireResumption(random *rand.Rand, all []int, startedCount i
 	require.Empty(c.t, c.listTruncatedRounds(all...))
 }
 
+// discoveryDelay is how long a quorum looks for later rounds if a member is absent, or a handover may have been due.
+const discoveryDelay = 3 * time.Second
+
 func TestPowerLossResumesWithTheFirstRoundThatIsDueAfterTheStart(t *testing.T) {
 	skipUnlessDeadlinesAreChecked(t)
 	t.Parallel()
 	runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
 		for range faultsPerSeed {
-			c.requireResumption(random, all, len(all))
+			c.requireResumption(random, all, len(all), 0)
+		}
+	}, func(spec *devnet.Spec) { spec.EpochRounds = 10_000 })
+}
+
+func TestPowerLossNearAnEpochBoundaryResumesAfterTheDiscovery(t *testing.T) {
+	skipUnlessDeadlinesAreChecked(t)
+	t.Parallel()
+	runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
+		for range faultsPerSeed {
+			c.requireResumption(random, all, len(all), discoveryDelay)
 		}
 	})
 }
 
-// A quorum waits for the absent members, whose rounds a restart must keep. The rounds that are due meanwhile follow late.
+// A quorum waits for the absent members, whose rounds a restart must keep.
 func TestPowerLossResumesWithABareQuorum(t *testing.T) {
 	skipUnlessDeadlinesAreChecked(t)
 	t.Parallel()
@@ -98,7 +111,7 @@ func TestPowerLossResumesWithABareQuorum(t *testing.T) {
 		t.Run(fmt.Sprint("period=", period), func(t *testing.T) {
 			t.Parallel()
 			runSeeds(t, func(c *cluster, all []int, random *rand.Rand) {
-				c.requireResumption(random, all, 2*len(all)/3+1)
+				c.requireResumption(random, all, 2*len(all)/3+1, discoveryDelay)
 			}, func(spec *devnet.Spec) { spec.Period = period })
 		})
 	}

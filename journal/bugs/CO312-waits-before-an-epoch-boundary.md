@@ -15,3 +15,5 @@
 | A signed format 3 | Not built. Every SDK and deployed contract would need an upgrade, for a delay at periods below 5 s |
 | Verifiers accept both distances | Not built. `oracle audit` of 0.3.0 would refuse new rounds, and a round in flight at the upgrade could have two headers |
 | Honest members leave scheduling approvals out of the K - 1 rounds before those 2, and `MayHandOver` relies on that | Left to try. It keeps the format. An approval of a pending change stays allowed, since no slot opens after one that may drop it. It cannot cover epochs below K rounds, which would need approvals at every n-th boundary only. It is a rule of the protocol, and needs its review |
+
+The two expected failures were the regression tests `TestEpochBoundariesDelayNoSample` and `TestWaitsForCommitsBuildNoBacklogInShortEpochs`. A reviewer (a model) confirmed that their limits, workloads and seed are unchanged.

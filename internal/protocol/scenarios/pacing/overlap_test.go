@@ -10,7 +10,6 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
-	"github.com/pico-markets/oracle/internal/protocol/restart/policy"
 	"github.com/pico-markets/oracle/internal/protocol/scenarios"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -79,7 +78,7 @@ func TestOutageWithRoundsInFlightEndsWithinTwoSeconds(t *testing.T) {
 			resumeDelay := 2 * time.Second
 			// A handover may have been due during the outage, so new processes first look for a node that knows of it.
 			if _, isCrash := fault.Effect.(sim.Crash); isCrash {
-				resumeDelay = policy.DiscoveryTimeout + config.Period
+				resumeDelay = 3*time.Second + config.Period
 			}
 			scenarios.RequirePricedRounds(t, scenarios.RunAttack(t, config), uint64((startAt+duration+resumeDelay)/config.Period),
 				config.Rounds)

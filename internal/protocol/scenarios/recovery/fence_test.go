@@ -9,7 +9,6 @@ import (
 
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
-	"github.com/pico-markets/oracle/internal/protocol/restart/policy"
 	"github.com/pico-markets/oracle/internal/protocol/scenarios"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -82,7 +81,7 @@ func TestPowerLossBesideAnAbsentMemberResumesAfterTheDiscovery(t *testing.T) {
 					{At: lostAt, Duration: downtime, Nodes: sim.ListNodes(0, startedCount), Effect: sim.Crash{IsSilent: true}},
 					{At: lostAt, Nodes: []int{startedCount}, Effect: sim.Crash{IsSilent: true}},
 				}
-				requireRoundsFrom(t, &config, scenarios.RunAttack(t, &config), lostAt+downtime+policy.DiscoveryTimeout+lead, startedCount)
+				requireRoundsFrom(t, &config, scenarios.RunAttack(t, &config), lostAt+downtime+3*time.Second+lead, startedCount)
 			})
 		}
 	}
@@ -175,8 +174,8 @@ func TestSnapshotsOfAnyShareGiveOneValuePerRound(t *testing.T) {
 					require.Equal(t, count, result.DiskFaultCount)
 					resumeDelay := connectTime + time.Second
 					// No member can then rule out a handover.
-					if count == memberCount && testPeriod < policy.DiscoveryTimeout {
-						resumeDelay = policy.DiscoveryTimeout
+					if count == memberCount && testPeriod < 3*time.Second {
+						resumeDelay = 3 * time.Second
 					}
 					requireRoundsFrom(t, &config, result, snapshotAt+delay+time.Second+resumeDelay+lead, memberCount)
 					// One reachable holder keeps the rounds in the chain.
