@@ -58,11 +58,21 @@ func TestSmallRangesHaveTheirOwnPriority(t *testing.T) {
 }
 
 func TestConnectionLimitLeavesFilesForTheNode(t *testing.T) {
-	for fileLimit, expected := range map[int]int{256: 64, 4096: 3088, 20_000: 18_992, 1 << 20: 20_000} {
+	for fileLimit, expected := range map[int]int{2048: 848, 4096: 2896, 20_000: 18_800, 1 << 20: 20_000} {
 		limits := NewGatewayLimits()
-		require.Equal(t, expected < 20_000, limits.fitOpenFileLimit(fileLimit, 120))
+		isLowered, err := limits.fitOpenFileLimit(fileLimit, 120)
+		require.NoError(t, err)
+		require.Equal(t, expected < 20_000, isLowered)
 		require.Equal(t, expected, limits.MaxConnections)
 		require.Less(t, limits.MaxSubscribers, limits.MaxConnections)
+	}
+}
+
+func TestOpenFileLimitBelowTheReservedDescriptorsIsRefused(t *testing.T) {
+	for fileLimit, memberCount := range map[int]int{128: 4, 256: 4, 512: 4, 1024: 120} {
+		limits := NewValidatorLimits()
+		_, err := limits.fitOpenFileLimit(fileLimit, memberCount)
+		require.ErrorContains(t, err, "open-file limit", "fileLimit is %d", fileLimit)
 	}
 }
 

@@ -30,8 +30,10 @@ const (
 	// The sizes in Limits apply to a committee of this size, and shrink in proportion beyond it.
 	referencePairCount   = 400
 	referenceMemberCount = 120
-	// reservedFileCount descriptors are left to the store, the feed, upstreams and outside peers.
+	// reservedFileCount descriptors are left to the store, the feed, upstreams, outside peers and handshakes.
 	reservedFileCount = 512
+	// minConnectionCount is the lowest value to which the open-file limit may lower MaxConnections.
+	minConnectionCount = 64
 )
 
 // Limits bound the resources that clients can take. All but RequestsPerSecond and MinHeapBytes must be positive.
@@ -78,15 +80,20 @@ func (l *Limits) validate() error {
 }
 
 // fitOpenFileLimit keeps clients from taking the descriptors that the node needs to store a round
-// or to reach its peers. It reports whether it lowered the limits.
-func (l *Limits) fitOpenFileLimit(fileLimit, memberCount int) bool {
-	available := max(1, fileLimit/4, fileLimit-telemetry.GetMaxConnections(fileLimit)-reservedFileCount-2*memberCount)
+// or to reach its peers. It fails if fileLimit does not cover those descriptors.
+func (l *Limits) fitOpenFileLimit(fileLimit, memberCount int) (isLowered bool, _ error) {
+	// The API and the metrics each have a listener.
+	available := fileLimit - telemetry.GetMaxConnections(fileLimit) - 2*httpserver.MaxExcessConnections - reservedFileCount - 2*memberCount
 	if l.MaxConnections <= available {
-		return false
+		return false, nil
+	}
+	if available < minConnectionCount {
+		return false, fmt.Errorf("the open-file limit of %d is too low for %d members: raise it to 65536 with LimitNOFILE or ulimit -n",
+			fileLimit, memberCount)
 	}
 	// Subscribers must not take the connections of all other reads.
-	l.MaxConnections, l.MaxSubscribers = available, min(l.MaxSubscribers, max(1, available*9/10))
-	return true
+	l.MaxConnections, l.MaxSubscribers = available, min(l.MaxSubscribers, available*9/10)
+	return true, nil
 }
 
 // Serve answers the connections of listener with handler, which is s or wraps it. When ctx ends it

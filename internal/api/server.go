@@ -100,7 +100,10 @@ func New(options Options) (*Server, error) {
 	if committee, err := options.Store.Committee(options.Store.LatestHeader().NextCommitteeHash); err == nil {
 		memberCount = len(committee.Members)
 	}
-	if fileLimit := httpserver.GetOpenFileLimit(); options.Limits.fitOpenFileLimit(fileLimit, memberCount) {
+	fileLimit := httpserver.GetOpenFileLimit()
+	if isLowered, err := options.Limits.fitOpenFileLimit(fileLimit, memberCount); err != nil {
+		return nil, err
+	} else if isLowered {
 		options.Logger.Warn("lowered api.max_connections to fit the open-file limit",
 			"max_connections", options.Limits.MaxConnections, "open_file_limit", fileLimit)
 	}

@@ -21,6 +21,9 @@ const (
 	maxPendingRefusals  = 64
 	refusalReadTimeout  = 100 * time.Millisecond
 	refusalWriteTimeout = 10 * time.Millisecond
+
+	// MaxExcessConnections bounds the refused and displaced connections that a listener has open beyond MaxConnections.
+	MaxExcessConnections = maxPendingRefusals + maxDisplacedConnections
 )
 
 // IsEventSource reports whether the client of r would never reconnect after status 503.
