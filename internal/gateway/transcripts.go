@@ -43,19 +43,25 @@ func (g *gateway) awaitTranscript(ctx context.Context, round uint64) {
 }
 
 // followTranscripts fetches the transcripts of the newest rounds as they arrive. It runs beside
-// fillTranscripts, so that a long backfill does not delay an audit of a new round. It wakes that task after a catch-up or a truncation.
+// fillTranscripts, so that a long backfill does not delay an audit of a new round. It wakes that task after a truncation,
+// and after a catch-up whose transcripts it does not store itself, because that task reads every header from the oldest missing one on.
 func (g *gateway) followTranscripts(ctx context.Context) {
 	var previousHeight, previousRevision uint64
 	historysync.RunWithRetries(ctx, g.store.Changed, func() bool {
 		g.waitForCatchUp(ctx)
 		revision, latestHeight := g.store.GetRevision(), g.store.LatestHeight()
+		lowHeight, isCatchUp := subtractRounds(latestHeight+2, bulkRoundCount), latestHeight > previousHeight+2
 		if revision != previousRevision {
 			g.observeHistoryChange()
-		} else if latestHeight > previousHeight+2 {
+		} else if lowHeight > previousHeight+2 {
 			g.historyChanged.Notify()
 		}
 		previousHeight, previousRevision = latestHeight, revision
-		return len(g.fetchTranscripts(ctx, g.findMissingTranscripts(subtractRounds(latestHeight+2, bulkRoundCount), latestHeight))) == 0
+		isComplete := len(g.fetchTranscripts(ctx, g.findMissingTranscripts(lowHeight, latestHeight))) == 0
+		if isCatchUp && !isComplete {
+			g.historyChanged.Notify()
+		}
+		return isComplete
 	})
 }
 
