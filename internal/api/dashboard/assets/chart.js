@@ -230,7 +230,7 @@ export class Chart {
         class: "no-price",
         x: left,
         y: TOP_MARGIN,
-        width: right - left,
+        width: Math.max(0, right - left),
         height: bottom - TOP_MARGIN,
       });
     }

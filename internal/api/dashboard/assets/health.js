@@ -1,5 +1,5 @@
 import { formatDateTime, formatDuration, formatInteger, formatNames } from "./format.js";
-import { assessCoverage, assessMargin } from "./margin.js";
+import { assessCoverage, assessMargin, listCountedMembers } from "./margin.js";
 import { judgeOwnReport } from "./report.js";
 import { groupByReason } from "./results.js";
 
@@ -40,11 +40,15 @@ function checkMargin(snapshot, status, revealed) {
   const outcome = weakestPairs.length > 0 ? `priced ${formatPairShare(weakestPairs.length, snapshot)}${names}` : "was counted";
   const weights = `The quorum is ${formatInteger(quorum)} of ${formatInteger(totalWeight)}, and weight ${formatInteger(leastWeight)}`;
   const connections = missingNames.length > 0 ? ` Not connected now: ${formatNames(missingNames)}.` : "";
+  // A gateway may know no connections, and a paused member stays connected for a while.
+  const knownNames = new Set([...listCountedMembers(snapshot).map(({ name }) => name), ...missingNames]);
+  const uncountedNames = snapshot.committee.members.map(({ name }) => name).filter((name) => !knownNames.has(name));
+  const uncounted = uncountedNames.length > 0 ? ` Not counted: ${formatNames(uncountedNames)}.` : "";
   return {
     severity,
     label: "At risk",
     title: spareWeight <= 0 ? "No weight is spare." : `Only weight ${formatInteger(spareWeight)} is spare.`,
-    detail: `${weights} ${outcome}.${connections}`,
+    detail: `${weights} ${outcome}.${connections}${uncounted}`,
   };
 }
 

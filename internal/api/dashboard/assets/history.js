@@ -7,7 +7,7 @@ import { getMedian } from "./results.js";
  * @typedef {{from: number, to: number}} Range Inclusive round numbers.
  * @typedef {Range & {roundCount: number}} ChartRange With the length that the user selected.
  * @typedef {Range & {pair: string, points: Point[]}} History Has every round of the range that lists the pair.
- * @typedef {{baseRound: number, baseTimestampMs: number, ratios: Map<string, number>}} Changes
+ * @typedef {{baseRound: number, baseTimestampMs: number, ratios: Map<string, number>, pairsWithoutBase: Set<string>}} Changes
  */
 
 /**
@@ -69,10 +69,14 @@ export function computeChanges(snapshot, base) {
   const basePrices = new Map(base.committee.pairs.map((pair, index) => [pair, getMedian(base.results[index])]));
   /** @type {Changes["ratios"]} */
   const ratios = new Map();
+  /** @type {Changes["pairsWithoutBase"]} */
+  const pairsWithoutBase = new Set();
   for (const [index, pair] of snapshot.committee.pairs.entries()) {
     const price = getMedian(snapshot.results[index]);
     const basePrice = basePrices.get(pair);
-    if (price !== undefined && basePrice !== undefined) ratios.set(pair, computeRatio(price, basePrice));
+    if (price === undefined) continue;
+    if (basePrice === undefined) pairsWithoutBase.add(pair);
+    else ratios.set(pair, computeRatio(price, basePrice));
   }
-  return { baseRound: base.round, baseTimestampMs: base.timestampMs, ratios };
+  return { baseRound: base.round, baseTimestampMs: base.timestampMs, ratios, pairsWithoutBase };
 }

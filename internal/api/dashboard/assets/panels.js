@@ -48,6 +48,8 @@ export class Panels {
   #candleChart = new CandleChart();
   /** @type {Resource<{scope: string, candles: Candle[]}>} */
   #candles;
+  /** `endMs` is the time up to which the candles had rounds when the refresh interval `key` began. */
+  #candleRefresh = { key: "", endMs: 0 };
   #priceTable;
   /** @type {Resource<Snapshot>} */
   #heldReveals;
@@ -152,7 +154,12 @@ export class Panels {
     const latestMs = Math.max(shown.timestampMs, this.#node.latest.value?.timestampMs ?? 0);
     const range = selectCandleRange(1000 * intervalSeconds, shown.timestampMs, latestMs);
     // The node reads every round of the open candle, so a long one is refreshed less often.
-    const version = `${range.toMs} ${Math.floor(Math.min(latestMs, range.toMs) / Math.min(range.intervalMs / 30, MAX_CANDLE_AGE_MS))}`;
+    // The node's clock also ends a refresh interval, because no round does in a halt.
+    const refreshIntervalMs = Math.min(range.intervalMs / 30, MAX_CANDLE_AGE_MS);
+    const timesMs = [latestMs, this.#node.status.value?.time_ms ?? latestMs];
+    const key = [range.toMs, ...timesMs.map((timeMs) => Math.floor(timeMs / refreshIntervalMs))].join();
+    if (key !== this.#candleRefresh.key) this.#candleRefresh = { key, endMs: Math.min(latestMs, range.toMs) };
+    const version = `${range.toMs} ${this.#candleRefresh.endMs}`;
     const scope = `${pair} ${intervalSeconds}`;
     resource.refresh(scope, version, async (signal) => ({
       scope,

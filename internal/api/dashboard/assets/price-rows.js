@@ -9,6 +9,7 @@ import { updateSelection } from "./selection.js";
  * @property {string} pair
  * @property {Result} [result] Absent if the pair is not listed.
  * @property {number | undefined} [change] The ratio to the price at the start of the window.
+ * @property {boolean} [isBaseMissing] The pair has an estimate, but had none at the start of the window.
  * @property {number | undefined} [bounds] The ratio between the estimate and its farther bound.
  * @property {number | undefined} [spread] The ratio of high to low.
  */
@@ -43,12 +44,13 @@ function createRow(pair) {
 }
 
 /** @param {HTMLTableRowElement} row @param {PriceEntry} entry */
-function updateRow(row, { result, change, bounds, spread }) {
+function updateRow(row, { result, change, isBaseMissing, bounds, spread }) {
   const priceCell = setCell(row, 1, formatPriceCell(result), result?.price ? "" : "warning");
   priceCell.title = result?.price ?? describeResult(result ?? {});
 
   const changeClass = change === undefined || change === 1 ? "muted" : change > 1 ? "good" : "bad";
-  setCell(row, 2, change ? formatChange(change) : "", changeClass);
+  const changeCell = setCell(row, 2, change ? formatChange(change) : isBaseMissing ? "No base" : "", changeClass);
+  changeCell.title = isBaseMissing ? "The pair had no estimate at the start of the window." : "";
   const quoteClass = result?.price ? "muted" : "warning";
   setCell(row, 3, bounds ? formatBoundRatio(bounds) : "", quoteClass);
   setCell(row, 4, result?.estimate ? formatEvidenceAge(result) : "", `optional ${quoteClass}`);

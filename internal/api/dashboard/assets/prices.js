@@ -22,7 +22,9 @@ function listEntries({ committee, results }, changes) {
   return committee.pairs.map((pair, index) => {
     const result = results[index] ?? {};
     const spread = result.high && result.low ? computeRatio(result.high, result.low) : undefined;
-    return { pair, result, change: changes?.ratios.get(pair), bounds: computeBoundRatio(result), spread };
+    const change = changes?.ratios.get(pair);
+    const isBaseMissing = changes?.pairsWithoutBase.has(pair) ?? false;
+    return { pair, result, change, isBaseMissing, bounds: computeBoundRatio(result), spread };
   });
 }
 
