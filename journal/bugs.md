@@ -55,12 +55,11 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | open | the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
 | [SC2](bugs/SC2-backlog-under-attack.md) | A Byzantine third causes a backlog at 1 s | open | the expected failure of KP15 |
 | [SC3](bugs/SC3-catch-up-delays-everyone.md) | A catch-up of a fifth of the members at 4,000 pairs delays every round | open | None yet |
-| [ST601](bugs/ST601-resumed-subscribers-never-catch-up.md) | After one reconnection, most of 10,000 subscribers never catch up | open | None yet |
-| [ST602](bugs/ST602-history-pages-time-out.md) | At 16,384 pairs, verified history times out at a validator | open | None yet |
-| [ST603](bugs/ST603-backfill-from-a-validator-stalls.md) | At 16,384 pairs, a gateway's backfill from a validator stalls | open | None yet |
-| [ST604](bugs/ST604-missing-transcript-causes-scans.md) | One missing transcript makes a gateway read its later history again and again | open | None yet |
-| [ST605](bugs/ST605-idle-connections-exhaust-files.md) | Idle connections stop a node that has few file descriptors | open | None yet |
-| [DA600](bugs/DA600-dashboard.md) | The dashboard shows an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | open | None yet |
+| [ST601](bugs/ST601-resumed-subscribers-never-catch-up.md) | After one reconnection, most of 10,000 subscribers never catch up | open | expected failure: `TestKnownSubscribersAtRecentRoundsEvictEachOther` (`internal/api`) |
+| [ST602](bugs/ST602-history-pages-time-out.md) | At 16,384 pairs, verified history times out at a validator | open | expected failure: `TestKnownHistoryPageDoesNotShrinkAfterATimeout` (`client`) |
+| [ST603](bugs/ST603-backfill-from-a-validator-stalls.md) | At 16,384 pairs, a gateway's backfill from a validator stalls | open | expected failure: `TestKnownOneHistoryRequestTakesAllSlotsOfAValidator` (`internal/api`) |
+| [ST604](bugs/ST604-missing-transcript-causes-scans.md) | One missing transcript makes a gateway read its later history again and again | partly fixed. It remains if over 16 rounds arrive during one fetch, or if several arrive and no upstream has one of the last 16 transcripts | `TestShortCatchUpWithItsTranscriptsStartsNoBackfill`; expected failure: `TestKnownCatchUpsWithoutTranscriptsResetTheBackoffOfTheBackfill` (`internal/gateway`) |
+| [DA600](bugs/DA600-dashboard.md) | The dashboard showed an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | partly fixed. DA603, DA604 and two parts of DA606 remain | `sdk/typescript/test/dashboard/missing-data.test.ts`, with expected failures for DA603, DA604 and DA606 |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check obeys a ban, but keeps `min_interval` apart from the running feed. | `TestKnownProbeIgnoresTheMinIntervalOfTheRunningFeed` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
 
@@ -98,6 +97,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [ST605](bugs/ST605-idle-connections-exhaust-files.md) | Idle connections stopped a node that had few file descriptors | fixed | `TestOpenFileLimitBelowTheReservedDescriptorsIsRefused`, `TestConnectionLimitLeavesFilesForTheNode` (`internal/api`) |
 | [CO750](bugs/CO750-empty-validators-skip-the-history-of-a-gateway.md) | Empty validators jumped over the whole history of their gateway | fixed | `TestMembersOnOldDisksFetchTheRoundsOfTheirGateway` (`internal/node`), `TestEmptyMemberLetsASourceOfRoundOneAnswerBeforeItJumps` (`internal/protocol/replica`) |
 | [KN6](bugs/KN6-empty-node-needs-a-pruned-round.md) | An empty node could not start if every peer had pruned round 1, or the round of its checkpoint | fixed | `TestEmptyStoreStartsAfterACheckpointThatEverySourceHasPruned` (`internal/historysync`), `TestEmptyMemberStartsAtTheOldestRoundOfItsPeers` (`internal/node`) |
 | [CO606](bugs/CO606-stale-seal-ballot-stops-validators.md) | One faulty member stopped every honest validator, and erased a transcript | fixed | `TestCompleteBlockOfAStaleSealIsNoBallot` (`internal/protocol/restart`) |

@@ -1,8 +1,8 @@
-# DA600: the dashboard shows an outdated open candle in a halt, and has smaller faults (DA602 to DA606)
+# DA600: the dashboard showed an outdated open candle in a halt, and has smaller faults (DA602 to DA606)
 
-- **State:** open
+- **State:** partly fixed. DA603, DA604 and two parts of DA606 remain
 - **Found by:** an independent tester (a model), in a browser, on 0.3.0
-- **Test:** None yet
+- **Test:** `sdk/typescript/test/dashboard/missing-data.test.ts`, with expected failures for DA603, DA604 and DA606
 
 | ID | Symptom |
 |---|---|
@@ -13,4 +13,11 @@
 | DA605 | "Change" is empty if its base had no estimate |
 | DA606 | An alert can cover the round controls, a candle chart logs a negative width, and the round field keeps its text after a link |
 
-No fix has been tried.
+**Fixed.**
+
+- DA600: the node's clock now also ends a refresh interval. The page requests candles only if a round has arrived since the last request.
+- DA602: the alert named only `missing_members`, and now also names the other members that the round did not count. The tester's network was not rebuilt, so it is not known why that list was empty there.
+- DA605: the cell says "No base".
+- DA606: a column of the hidden line chart has a width of at least 0.
+
+**Open.** DA603, DA604 and the round field of DA606 have expected failures. The label of a gap in the middle of a chart, and the alert that covers the controls, have no test.

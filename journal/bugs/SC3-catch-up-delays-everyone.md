@@ -7,3 +7,5 @@
 **Symptom.** 24 members restarted 35 rounds behind, at 1 s on 100 Mbit/s. They did not count for 16 rounds, and the p99 price age was 6.8 s.
 
 **Cause.** Not traced. The run has not been repeated since reveals are coded.
+
+**Why it has no test.** The symptom is a latency on real links. Without a traced cause, there is no count of requests or bytes that a deterministic test could bound.
