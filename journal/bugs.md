@@ -97,6 +97,10 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CO752](bugs/CO752-fastest-gateway-cuts-the-history.md) | The fastest gateway decided where the history of an empty validator starts | fixed | `TestEmptyMemberLetsASourceOfRoundOneAnswerBeforeItJumps` (`internal/protocol/replica`) |
+| [CO753](bugs/CO753-restart-ignores-the-gateway-of-another-member.md) | A restart dropped served rounds while one member was still asking its gateway | fixed | `TestGatewayThatClaimsLaterRoundsDelaysARestartByOneStallTimeout` (`internal/protocol/replica`) |
+| [CO754](bugs/CO754-checkpoint-blocks-the-rounds-of-a-gateway.md) | A renewed checkpoint kept a validator from taking any round of its gateway | fixed | `TestMembersOnOldDisksFetchTheRoundsOfTheirGateway` (`internal/node`) |
+| [CO755](bugs/CO755-orphan-stops-a-validator-with-a-checkpoint.md) | A round of a dropped branch made an intact validator with a correct checkpoint exit | fixed | `TestOrphanThatContradictsTheCheckpointBlamesItsSender` (`internal/historysync`) |
 | [ST605](bugs/ST605-idle-connections-exhaust-files.md) | Idle connections stopped a node that had few file descriptors | fixed | `TestOpenFileLimitBelowTheReservedDescriptorsIsRefused`, `TestConnectionLimitLeavesFilesForTheNode` (`internal/api`) |
 | [CO750](bugs/CO750-empty-validators-skip-the-history-of-a-gateway.md) | Empty validators jumped over the whole history of their gateway | fixed | `TestMembersOnOldDisksFetchTheRoundsOfTheirGateway` (`internal/node`), `TestEmptyMemberLetsASourceOfRoundOneAnswerBeforeItJumps` (`internal/protocol/replica`) |
 | [KN6](bugs/KN6-empty-node-needs-a-pruned-round.md) | An empty node could not start if every peer had pruned round 1, or the round of its checkpoint | fixed | `TestEmptyStoreStartsAfterACheckpointThatEverySourceHasPruned` (`internal/historysync`), `TestEmptyMemberStartsAtTheOldestRoundOfItsPeers` (`internal/node`) |

@@ -137,7 +137,8 @@ func (r *Root) CheckRounds(rounds ...*chain.Round) error {
 // CheckRetiredKeys returns trust.ErrUnverifiable if a committee that the checkpoint shows as retired contradicts it with header.
 // That blames only the sender, whereas a contradiction by the checkpoint's own committee needs the operator.
 func (r *Root) CheckRetiredKeys(header *chain.Header) error {
-	if !r.Checkpoint.IsRetired(header.CommitteeHash) {
+	// A header before a restart that the checkpoint follows is only an orphan.
+	if !r.Checkpoint.IsRetired(header.CommitteeHash) && !r.Checkpoint.Header.Supersedes(header) {
 		return nil
 	}
 	return r.checkHeader(header)

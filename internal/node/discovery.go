@@ -136,7 +136,12 @@ func (d *driver) askGateway(ctx context.Context, index int, request blocksync.Ga
 	if status.LatestRound <= request.Tip.Round {
 		return nil
 	}
-	if answer.Response, err = source.FetchSyncResponse(ctx, request, status.LatestRound); err == nil {
+	// No jump passes the checkpoint, whose round the node must compare.
+	targetRound := status.LatestRound
+	if trusted := &d.root.Checkpoint.Header; trusted.Round > request.Tip.Round && trusted.Height > request.Tip.Height {
+		targetRound = min(targetRound, trusted.Round)
+	}
+	if answer.Response, err = source.FetchSyncResponse(ctx, request, targetRound); err == nil {
 		d.inbox.put(input{kind: inputGatewayAnswer, gatewayAnswer: &answer}, 0)
 	}
 	return err

@@ -44,6 +44,10 @@ func TestMembersOnOldDisksFetchTheRoundsOfTheirGateway(t *testing.T) {
 				} else {
 					members = append(members, newStoredMember(t, network.Builder, id, oldRounds))
 				}
+				// The checkpoint lies between the old disk and the first handover.
+				if name == "handovers" {
+					members[id].setCheckpoint(&network.Rounds[4].Header)
+				}
 				members[id].home.Config.Peer.Gateways = []string{gateway.URL}
 			}
 			runMembers(t, members, members...)

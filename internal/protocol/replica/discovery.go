@@ -27,6 +27,8 @@ type discovery struct {
 	proof *verification.LagProof
 	// gatewayRounds has the latest round that each gateway has claimed, by its index.
 	gatewayRounds map[int]uint64
+	// respondedGateways holds the indexes of those that have sent rounds or handovers, or have none.
+	respondedGateways map[int]bool
 	// The first requests wait for a connected quorum until startAt, because most members can then tell that they are only behind.
 	startAt, nextGatewayRequestAt time.Duration
 	// hasEnded never returns to false.
@@ -47,6 +49,21 @@ func (r *Replica) getLag() policy.Lag {
 		lag.IsGatewayAhead = lag.IsGatewayAhead || round >= r.tip.MinRound()
 	}
 	return lag
+}
+
+// expectsLaterRounds reports whether the other members should wait for what this one has proven, or is fetching from its gateways.
+func (r *Replica) expectsLaterRounds() bool {
+	lag := r.getLag()
+	return lag.IsProven || lag.IsGatewayAhead || lag.IsGatewayPending && !r.clock.HasReached(r.discovery.startAt+policy.DiscoveryTimeout)
+}
+
+// awaitsFirstRound reports whether a peer or gateway may still supply round 1. A store never fetches the rounds before its first.
+func (r *Replica) awaitsFirstRound() bool {
+	timeout := discoveryInterval
+	if len(r.discovery.respondedGateways) < r.config.GatewayCount {
+		timeout = policy.DiscoveryTimeout
+	}
+	return r.tip.Header.Height == 0 && !r.clock.HasReached(r.discovery.startAt+timeout)
 }
 
 // advanceDiscovery follows advanceRestart. If members of W/3 are ahead, the others cannot restart without them, and need no proof.
@@ -106,7 +123,8 @@ func (r *Replica) receiveLagProof(p *peers.Peer, message *wire.SyncResponse) {
 		return
 	}
 	p.IsLagProofRequested = false
-	if err := r.adoptLagProof(message); err != nil {
+	// A peer without a round has no proof.
+	if err := r.adoptLagProof(message); err != nil && len(message.GetHeaders()) > 0 {
 		p.LagProofAllowedAt = r.clock.Now + proofForgeryDelay
 		r.reportDrop(wire.DropInvalid)
 	}
@@ -151,7 +169,10 @@ func (r *Replica) ReceiveGatewayAnswer(now Instant, answer *blocksync.GatewayAns
 	r.setTime(now)
 	d := &r.discovery
 	if d.gatewayRounds == nil {
-		d.gatewayRounds = map[int]uint64{}
+		d.gatewayRounds, d.respondedGateways = map[int]uint64{}, map[int]bool{}
+	}
+	if answer.Response != nil || answer.LatestRound == 0 {
+		d.respondedGateways[answer.GatewayIndex] = true
 	}
 	d.gatewayRounds[answer.GatewayIndex] = answer.LatestRound
 	if verification.IsSuccession(answer.Response) {

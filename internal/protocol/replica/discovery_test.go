@@ -210,7 +210,7 @@ func TestEmptyMemberLetsASourceOfRoundOneAnswerBeforeItJumps(t *testing.T) {
 		GatewayRequest: blocksync.GatewayRequest{Tip: genesis.Header(), CommitteeHash: genesis.Committee.Hash()}, LatestRound: 12,
 		Response: &wire.SyncResponse{Rounds: []*wire.SyncedRound{{Round: oldest.Encode()}}, IsUnprovenJump: true},
 	}
-	for _, expectedCount := range []int{0, 1} {
+	for _, expectedCount := range []int{0, 0, 1} {
 		d.runFor(1500 * time.Millisecond)
 		d.members[0].ReceiveGatewayAnswer(d.now, answer)
 		require.Len(t, d.members[0].Advance(d.now).Rounds, expectedCount)
@@ -222,8 +222,9 @@ func TestGatewayThatClaimsLaterRoundsDelaysARestartByOneStallTimeout(t *testing.
 	d := newOldDisks(t)
 	d.gatewayCount = 1
 	d.startMembers(4)
-	for _, member := range d.members {
-		member.ReceiveGatewayAnswer(d.now, &blocksync.GatewayAnswer{LatestRound: 30})
+	// Only the gateway of member 0 is ahead, and the others are a quorum.
+	for id, member := range d.members {
+		member.ReceiveGatewayAnswer(d.now, &blocksync.GatewayAnswer{LatestRound: map[int]uint64{0: 30}[id]})
 	}
 	d.runFor(time.Minute)
 	require.InDelta(t, chain.MinDeadline+time.Second/2, d.restartedAt, float64(time.Second/2))

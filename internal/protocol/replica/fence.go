@@ -144,7 +144,7 @@ func (r *Replica) newSigningStatus() *wire.SigningStatus {
 		Fence:            r.getOpenFence(r.signing.GetFence(r.tip.Committee)),
 		IsFenced:         r.signing.GetRefusal().IsFenced(),
 		MayLackRounds:    r.mayLackRounds(),
-		HasLagProof:      r.isLagProven(),
+		HasLagProof:      r.expectsLaterRounds(),
 		MinRestart:       r.signing.GetMinRestart(),
 		RequestedRestart: r.restarts.requester.Requested,
 		EnteredRestart:   r.signing.GetEnteredRestart(),

@@ -82,8 +82,7 @@ func (r *Replica) updateJumpRanges() {
 
 func (r *Replica) chooseJumpPolicy() blocksync.JumpPolicy {
 	switch {
-	// A store never fetches the rounds before its first, so a peer or gateway that has round 1 gets the time to answer.
-	case r.tip.Header.Height == 0 && !r.clock.HasReached(r.discovery.startAt+discoveryInterval):
+	case r.awaitsFirstRound():
 		return blocksync.JumpNever
 	// The only node that is ahead may lack the round after the tip. A short jump forgoes transcripts, so it needs a blocked restart.
 	case r.isHandoverProven() || r.isLagProven() && r.restarts.requester.Requested != 0:

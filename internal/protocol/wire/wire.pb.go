@@ -850,7 +850,7 @@ type SigningStatus struct {
 	IsRestarting   bool   `protobuf:"varint,8,opt,name=is_restarting,json=isRestarting,proto3" json:"is_restarting,omitempty"`
 	// The sender is a member whose height may have gone back.
 	MayLackRounds bool `protobuf:"varint,9,opt,name=may_lack_rounds,json=mayLackRounds,proto3" json:"may_lack_rounds,omitempty"`
-	// The sender holds a lag proof beyond the child of its tip.
+	// The sender holds a lag proof beyond the child of its tip, or expects one from a gateway.
 	HasLagProof   bool `protobuf:"varint,15,opt,name=has_lag_proof,json=hasLagProof,proto3" json:"has_lag_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
