@@ -100,13 +100,26 @@ func (r candleRequest) countCompletePrefix(candles []Candle) int {
 	return len(candles)
 }
 
+// mergeCandlePages takes two pages with the same start, and returns the fuller candle of each interval that both have.
+func mergeCandlePages(shorter, longer page[Candle]) page[Candle] {
+	if len(shorter.items) > len(longer.items) {
+		shorter, longer = longer, shorter
+	}
+	countRounds := func(candle Candle) uint64 { return candle.PricedCount + candle.Gaps.NoPrice + candle.Gaps.NotListed }
+	for index, own := range shorter.items {
+		if other := longer.items[index]; !own.IsComplete && (other.IsComplete || countRounds(other) > countRounds(own)) {
+			shorter.items[index] = other
+		}
+	}
+	return shorter
+}
+
 // readCandlePage returns an incomplete candle of a closed interval only if no endpoint supplies a complete one
 // within half a RequestTimeout after it.
 func (c *Client) readCandlePage(ctx context.Context, request candleRequest) (result page[Candle], err error) {
 	var best page[Candle] // Only a bulk read writes it, whose attempts never overlap.
 	searchCtx, endSearch := context.WithCancel(ctx)
 	defer endSearch()
-	countRounds := func(candle Candle) uint64 { return candle.PricedCount + candle.Gaps.NoPrice + candle.Gaps.NotListed }
 	attempt := func(ctx context.Context, e *apiclient.Client) (page[Candle], error) {
 		answer, err := c.fetchCandles(ctx, e, request)
 		if err != nil || len(c.pool.Endpoints) == 1 {
@@ -120,8 +133,8 @@ func (c *Client) readCandlePage(ctx context.Context, request candleRequest) (res
 		case best.items == nil:
 			best = answer
 			time.AfterFunc(c.options.RequestTimeout/2, endSearch)
-		case countRounds(answer.items[0]) > countRounds(best.items[0]):
-			best = answer
+		default:
+			best = mergeCandlePages(best, answer)
 		}
 		return answer, fmt.Errorf("the candle at %s is %w", formatTime(request.window.fromMs), ErrIncomplete)
 	}

@@ -65,7 +65,15 @@ func (c *Client) loadSharedStateIfDue(ctx context.Context) {
 
 // GetTruncation returns the restart that has dropped verified rounds and is not acknowledged, or nil.
 // Until AcknowledgeTruncation, subscriptions and reads of history fail with it, also in later processes with the same checkpoint file.
-func (c *Client) GetTruncation() *TruncatedError { return c.trust.GetCheckpoint().Truncation }
+func (c *Client) GetTruncation() *TruncatedError { return c.loadTruncation(context.Background()) }
+
+// loadTruncation first looks for the acknowledgement of another process, if there is a truncation.
+func (c *Client) loadTruncation(ctx context.Context) *TruncatedError {
+	if c.trust.GetCheckpoint().Truncation != nil {
+		c.loadSharedStateIfDue(ctx)
+	}
+	return c.trust.GetCheckpoint().Truncation
+}
 
 // AcknowledgeTruncation confirms that the caller has dealt with the rounds that the given restart has dropped.
 // It holds for every process that shares the checkpoint file. It fails if GetTruncation names another restart.
@@ -77,10 +85,7 @@ func (c *Client) AcknowledgeTruncation(restart uint64) error {
 
 // checkTruncation returns the *ForkError or the *TruncatedError that stops reads of history, or nil.
 func (c *Client) checkTruncation(ctx context.Context) error {
-	if c.GetTruncation() != nil {
-		c.loadSharedStateIfDue(ctx) // Another process may have acknowledged it.
-	}
-	if truncation := c.GetTruncation(); truncation != nil {
+	if truncation := c.loadTruncation(ctx); truncation != nil {
 		return cmp.Or[error](c.trust.GetFork(), truncation)
 	}
 	return c.trust.GetFork()
@@ -88,7 +93,7 @@ func (c *Client) checkTruncation(ctx context.Context) error {
 
 // reportTruncations passes each range of dropped rounds to OnTruncation once, also one that another process has acknowledged.
 func (c *Client) reportTruncations() {
-	c.reportTruncation(c.GetTruncation())
+	c.reportTruncation(c.trust.GetCheckpoint().Truncation)
 	for _, proven := range c.trust.GetTruncationLog().Proven {
 		c.reportTruncation(&proven)
 	}

@@ -77,7 +77,9 @@ func TestRangeContinuesAtTheEndpointThatHasItsRounds(t *testing.T) {
 	require.Len(t, entries, 7, "the range starts at the endpoint's first round")
 	for name, read := range rangeReads {
 		for _, first := range []string{lagging, late.URL} {
-			oracle := newClient(t, network, newOptionsWithCheckpoint(t, network), first, complete)
+			options := newOptionsWithCheckpoint(t, network)
+			options.RequestTimeout = time.Minute
+			oracle := newClient(t, network, options, first, complete)
 			priceCount, err := read(newContext(t), oracle, "BTC-USD", getTime(12_500))
 			require.NoError(t, err, name)
 			require.Equal(t, 12, priceCount, name)
@@ -96,4 +98,19 @@ func TestRangeOfAMisspelledPairIsNotListed(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrNotListed, name)
 		require.NotErrorIs(t, err, client.ErrUnavailable, name)
 	}
+}
+
+func TestCandlesThatNoEndpointHasHideNoLaterOnes(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(14)
+	var urls []string
+	for _, firstRound := range []uint64{9, 5} {
+		node := network.StartNode(t, apitest.NodeOptions{FirstRound: firstRound})
+		node.Backfill(t)
+		urls = append(urls, node.URL)
+	}
+	oracle := newClient(t, network, client.Options{RequestTimeout: time.Minute}, urls...)
+	priceCount, err := rangeReads["candles"](newContext(t), oracle, "BTC-USD", getTime(12_500))
+	require.NoError(t, err)
+	require.Equal(t, 8, priceCount)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // truncatingNetwork is a chain that can return to an earlier round, and a host that follows it.
@@ -98,6 +99,7 @@ func TestAcknowledgementOfAnotherProcessResumesARunningClient(t *testing.T) {
 		require.NoError(t, network.openClient(t, options).AcknowledgeTruncation(restart))
 
 		time.Sleep(time.Second)
+		require.Nil(t, engine.GetTruncation())
 		_, err := engine.GetRound(t.Context(), 3)
 		require.NoError(t, err)
 		network.addRounds(1)
@@ -249,4 +251,24 @@ func TestAuditRefusesADroppedRoundAndAcceptsAnOrphanAfterAHandover(t *testing.T)
 	audit, err := client.AuditBundle(options, orphan)
 	require.NoError(t, err)
 	require.True(t, audit.IsOrphan && audit.HasRetiredSigners)
+}
+
+// The reader's chain has rounds 3 to 6. The served one continues a restart from round 2, which the reader's chain had abandoned.
+func TestKnownRestartFromAnAbandonedIncarnationNarrowsTheRange(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		options, served := newOptionsWithCheckpoint(t, buildChain("rrrr").AddRestart(40, true)), buildChain("R").AddRestart(60, true)
+		options.OnTruncation = func(*client.TruncatedError) {}
+		oracle := newMemoryClient(t, served, options, newMemoryHost(served))
+		requireLatestRound(t, oracle, 64)
+		truncation := oracle.GetTruncation()
+		require.NotNil(t, truncation)
+		require.EqualValues(t, 44, truncation.LostRound)
+		var violation error
+		if truncation.BaseRound > 2 {
+			violation = fmt.Errorf("BaseRound is %d, expected 2", truncation.BaseRound)
+		}
+		knownbug.ExpectFailure(t, "CL751", violation)
+		knownbug.ExpectAtMost(t, "CL751", "BaseRound", truncation.BaseRound, 20)
+	})
 }

@@ -223,8 +223,17 @@ for (const method of rangeMethods) {
     for (const [rounds, firstRound] of [[lagging, 0] as const, [validChain, 7] as const]) {
       const { client } = createClient([await startMockNode(context, rounds, serveRanges(rounds, firstRound)), complete], {
         checkpoint,
+        requestTimeoutMs: 60_000,
       });
       assert.deepEqual(await collectRounds(client, method, "BTC-USD", toMs, []), [3, 6, 7]);
     }
   });
 }
+
+test("candles that no endpoint has hide no later ones", async (context) => {
+  const urls = await Promise.all(
+    [7, 6].map((firstRound) => startMockNode(context, validChain, serveRanges(validChain, firstRound))),
+  );
+  const { client } = createClient(urls, { requestTimeoutMs: 60_000 });
+  assert.deepEqual(await collectRounds(client, "readCandles", "BTC-USD", toMs, []), [6, 7]);
+});

@@ -215,8 +215,17 @@ async function readProvenCandlePage(verifier: Verifier, source: Source, window: 
   return page;
 }
 
-const countRounds = (page: Page<Candle> | undefined) =>
-  page?.items.slice(0, 1).reduce((sum, { pricedCount, gaps }) => sum + pricedCount + gaps.noPrice + gaps.notListed, 0) ?? -1;
+const countRounds = ({ pricedCount, gaps }: Candle) => pricedCount + gaps.noPrice + gaps.notListed;
+
+/** Takes two pages with the same start, and returns the fuller candle of each interval that both have. */
+function mergeCandlePages(shorter: Page<Candle>, longer: Page<Candle>): Page<Candle> {
+  if (shorter.items.length > longer.items.length) return mergeCandlePages(longer, shorter);
+  const items = shorter.items.map((own, index) => {
+    const other = longer.items[index] ?? own;
+    return !own.isComplete && (other.isComplete || countRounds(other) > countRounds(own)) ? other : own;
+  });
+  return { ...shorter, items };
+}
 
 /** Returns an incomplete candle of a closed interval only if no endpoint supplies a complete one within half a request timeout. */
 async function readCandlePage(reader: Reader, window: PairWindow, query: CandleQuery, needsProofs: boolean, signal: Signal) {
@@ -233,7 +242,7 @@ async function readCandlePage(reader: Reader, window: PairWindow, query: CandleQ
     if (index < 0) return page;
     if (index > 0) return { items: page.items.slice(0, index), nextFromMs: window.fromMs + index * query.intervalMs };
     if (best === undefined) scope.startTimeout(verifier.endpointSet.requestTimeoutMs / 2);
-    if (countRounds(page) > countRounds(best)) best = page;
+    best = mergeCandlePages(best ?? page, page);
     throw new PrunedError(`the candle at ${window.fromMs} is incomplete`);
   };
   try {
