@@ -62,6 +62,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [DA600](bugs/DA600-dashboard.md) | The dashboard showed an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | partly fixed. DA603, DA604 and two parts of DA606 remain | `sdk/typescript/test/dashboard/missing-data.test.ts`, with expected failures for DA603, DA604 and DA606 |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check obeys a ban, but keeps `min_interval` apart from the running feed. | `TestKnownProbeIgnoresTheMinIntervalOfTheRunningFeed` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
+| [CL751](bugs/CL751-abandoned-incarnation-narrows-truncation.md) | A restart from an abandoned incarnation drops rounds below the reported range | open | `TestKnownRestartFromAnAbandonedIncarnationNarrowsTheRange` (`client`) |
 
 ## Assumptions
 
@@ -721,3 +722,4 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [KN19](bugs/KN19-doctor-before-the-switch.md) | The new `doctor` said that a validator of an old release had no prices | fixed | `TestPricesOfAValidatorWithoutEstimatesCount` (`internal/cli/doctor`) |
 | [SO756](bugs/SO756-slow-history-shields-accounts.md) | Slow history kept the example engine from ever learning a last bound | fixed. No release had it | `TestLastUpperBoundIncludesSkippedRounds` (`examples/liquidator/engine`) |
 | [SO752](bugs/SO752-closed-source-cancels-exclusions.md) | Beside a closed source, discovery excluded nothing in a conflict | fixed | `TestClosedSourceWithoutPairsLeavesEveryPairUnconfirmed`, `TestGroupsOfDiscovery` (`internal/feed`) |
+| [CL750, CL752](bugs/CL750-incomplete-page-hides-later-candles.md) | An incomplete page hid later candles, and `GetTruncation` missed a shared acknowledgement | fixed. No release had the code | `TestCandlesThatNoEndpointHasHideNoLaterOnes`, `TestAcknowledgementOfAnotherProcessResumesARunningClient` (`client`) |
