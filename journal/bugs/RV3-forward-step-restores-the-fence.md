@@ -11,3 +11,5 @@
 **Fix.** A large forward step always starts the fence, and only a backward step can restore it.
 
 **Cost.** If a quorum's clocks step back by over 31 s and return, the committee restarts once.
+The search found a slower case: a needed member's clock steps back by a year and returns, after another's has ticked a year ahead. No quorum of answers then lowers the new fence, and the chain resumes one round after its deadline at a period of 10 s.
+Accepting a reversal that follows soon would avoid that, but a snapshot can be resumed soon too.
