@@ -18,7 +18,8 @@ Each row is the gas of the whole version minus that of a build without the one c
 | **Version 2** | 177,860 | 34,972 | 328,059 | 4,843,994 |
 
 The event takes 10 and 100 pairs from 239,360 and 589,465 to 243,104 and 593,209, so [those two targets rose](replaced-tests-contracts.md). The earlier estimate of 2,300 gas for it was too low.
-An event with only the hash would need the forger's calldata, which a contract in between can hide. The creation code has 23.7 KB, so the limit of 24,576 bytes is near.
+An event with only the hash would need the forger's calldata, which a contract in between can hide. The creation code has 23,968 bytes, so the limit of 24,576 is near.
+The later fixes of [EV750](bugs/EV750-proven-round-survives-truncation.md) and [EV751](bugs/EV751-stale-restart-keeps-dropped-price.md) add 51,000 gas to the deployment, and under 1,000 to `provePriceAfter`.
 
 ## Truncations
 

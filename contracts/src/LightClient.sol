@@ -81,6 +81,8 @@ abstract contract LightClient {
     uint40 private droppedTime;
     /// @dev The round of the newest restart whose certificate has proven a handover. It may have dropped any earlier header.
     uint40 private baseRestart;
+    /// @dev The number of calls of dropRounds, modulo 2^16.
+    uint16 private dropCount;
     /// @dev The hash of the certified header that names the active committee, or 0. That committee cannot verify it.
     bytes32 private termParentHash;
     /// @dev The complement of the droppedTime that this transaction has replaced, or 0.
@@ -88,8 +90,8 @@ abstract contract LightClient {
     mapping(bytes32 committeeHash => RetiredTerm term) public retiredTerms;
     /// @notice The tip at each caller's last call of pinTip.
     mapping(address caller => Tip pinnedTip) public pinnedTips;
-    /// @notice The headers that submitAncestor has proven.
-    mapping(bytes32 headerHash => bool isProven) public isAncestor;
+    /// @dev The dropCount at which submitAncestor has proven each header, plus 1.
+    mapping(bytes32 headerHash => uint256 generation) private ancestors;
 
     event CommitteeActivated(bytes32 indexed committeeHash, uint256 previousRound);
     event RestartFollowed(uint256 incarnation);
@@ -185,7 +187,12 @@ abstract contract LightClient {
         if (status == Status.Active && header.round == tip.round) return;
         if (status == Status.Forked || tip.isHandover) return stop();
         uint256 time = computeTime(header);
-        if (!header.isHandover) checkFresh(time);
+        if (!header.isHandover) {
+            // A stale header does not become the tip, but its proof of a truncation voids the results.
+            bool isProvenLost = status == Status.Truncated && encodedAncestor.length != 0 && tip.time > droppedTime;
+            if (isProvenLost && block.timestamp > time + MAX_UPDATE_AGE) return dropRounds();
+            checkFresh(time);
+        }
         if (status == Status.Truncated) dropRounds();
         if (restart > baseRestart) {
             checkNotFuture(restart);
@@ -233,7 +240,7 @@ abstract contract LightClient {
         bool isCertified =
             ancestor.isHandover ? term.handoverHash == ancestor.hash && !term.isRestartBase : leaf == ancestor.hashOrdinaryLeaf();
         if (!isCertified || ancestor.incarnation > ancestor.previousRound) revert UnknownRound();
-        isAncestor[ancestor.hash] = true;
+        ancestors[ancestor.hash] = uint256(dropCount) + 1;
     }
 
     /// @notice Stops the verifier, given two final headers that no chain contains together. The first has the lower or the same round.
@@ -282,6 +289,11 @@ abstract contract LightClient {
         currentTip = tip;
         currentTip.status = getStatus();
         return (currentTip, table.getHash(), table.countMissingKeys());
+    }
+
+    /// @notice Reports whether submitAncestor has proven a header since the last restart that may have dropped rounds.
+    function isAncestor(bytes32 headerHash) public view returns (bool) {
+        return ancestors[headerHash] == uint256(dropCount) + 1;
     }
 
     /// @notice Verifies the certificate of `header`, whose result of computeTime is `time`, and moves the tip to it if it is newer.
@@ -381,6 +393,9 @@ abstract contract LightClient {
     function dropRounds() private {
         if (replacedDroppedTime == 0) replacedDroppedTime = ~uint256(droppedTime);
         if (tip.time > droppedTime) droppedTime = tip.time;
+        unchecked {
+            ++dropCount;
+        }
         emit RoundsDropped(tip.round);
     }
 

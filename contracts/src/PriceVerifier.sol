@@ -49,7 +49,7 @@ contract PriceVerifier is IPriceVerifier, LightClient {
         uint256 word = findWord(entries, pairId);
         Results.verifyEntries(entries, proof, header.resultsRoot);
         uint256 time = computeTime(header);
-        if (!isAncestor[header.hash]) {
+        if (!isAncestor(header.hash)) {
             if (tip.incarnation != 0 && timeMs <= computeSampleTimeMs(tip.incarnation)) revert UnknownRound();
             if (!acceptHeader(header, time, update, certificate)) checkActive();
         }

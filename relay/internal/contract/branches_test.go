@@ -132,6 +132,22 @@ func TestOrphansOfAHandoverBaseStopTheVerifierInNoOrder(t *testing.T) {
 	f.requirePrice("101")
 }
 
+func TestStaleRestartVoidsTheResultsAndTheProofsOfDroppedRounds(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	lost := f.clone(t)
+	orphan, tip := lost.addPricedRound("100"), lost.addPricedRound("101")
+	require.NoError(t, f.submitUpdate(tip))
+	require.NoError(t, f.send(lost.encodeAncestry(contract.SubmitAncestor, tip, orphan)))
+	first := f.addRestart(10)
+	f.Time += 61
+	require.NoError(t, f.send(f.encodeHistory(first, first)))
+	f.requireVoid()
+	requireRevert(t, "StaleUpdate", f.send(f.encodeHistory(first, first)))
+
+	require.NoError(t, f.send(f.encodeHistory(f.addRound(chaintest.Options{Round: 80}), first)))
+	requireRevert(t, "UnknownRound", f.send(encodeProvePriceAfter(f.encodeUpdate(orphan), orphan.Header.TimestampMs, noLimits)))
+}
+
 func TestDroppedHandoverIsAFork(t *testing.T) {
 	f := newFixture(t, 4, 1)
 	require.NoError(t, f.submitUpdate(f.clone(t).addHandover(f.newSuccessor(10))))

@@ -32,6 +32,8 @@ const (
 // Node is a client of one JSON-RPC endpoint.
 type Node struct {
 	*ethclient.Client
+	// Events reads logs. Providers limit those queries separately, so their Retry-After must not silence the other requests.
+	Events ethereum.LogFilterer
 	// Name is the URL without its credentials, path and query.
 	Name string
 }
@@ -43,12 +45,16 @@ func New(rawURL string, timeout time.Duration) (*Node, error) {
 	if err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Host == "" {
 		return nil, fmt.Errorf("RPC URL %s is not an http or https URL", name)
 	}
-	httpClient := &http.Client{Timeout: timeout, Transport: newTargetTransport(target, timeout)}
-	client, err := rpc.DialOptions(context.Background(), target.Scheme+"://"+target.Host, rpc.WithHTTPClient(httpClient))
-	if err != nil {
-		return nil, err
+	var clients [2]*ethclient.Client
+	for index := range clients {
+		httpClient := &http.Client{Timeout: timeout, Transport: newTargetTransport(target, timeout)}
+		client, err := rpc.DialOptions(context.Background(), target.Scheme+"://"+target.Host, rpc.WithHTTPClient(httpClient))
+		if err != nil {
+			return nil, err
+		}
+		clients[index] = ethclient.NewClient(client)
 	}
-	return &Node{ethclient.NewClient(client), name}, nil
+	return &Node{clients[0], clients[1], name}, nil
 }
 
 // RetryRead repeats read a few times while the node lacks the requested block or receipt.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -194,7 +195,7 @@ func (f *fixture) startPrunedNode() *atomic.Bool {
 	f.oracle = f.network.StartNode(f.t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if isPruned.Load() && request.URL.Path == "/v1/rounds/1" {
-				http.Error(writer, "pruned", http.StatusGone)
+				http.Error(writer, `{"error": {"code": "pruned", "message": "removed"}}`, http.StatusGone)
 				return
 			}
 			next.ServeHTTP(writer, request)
@@ -231,6 +232,59 @@ func TestPrunedTipBlocksNeitherARenewalNorARestart(t *testing.T) {
 			require.True(t, f.readState().IsHeader(&round.Header))
 		})
 	}
+}
+
+func TestBriefFailureOfHistoryVoidsNoResult(t *testing.T) {
+	f := newFixture(t)
+	f.network.AddRounds(2)
+	f.network.Restart(10)
+	f.network.AddRounds(1)
+	f.oracle = f.network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/rounds/1" {
+				http.Error(writer, "unavailable", http.StatusBadGateway)
+				return
+			}
+			next.ServeHTTP(writer, request)
+		})
+	}})
+	r := f.newRelayer()
+	require.Error(t, r.Step(t.Context()))
+	f.publishRound(replaceAfter, "100")
+	require.Equal(t, []string{"history", "update"}, r.settle())
+}
+
+func TestLimitsOfEventQueriesStopNeitherPricesNorTheSearch(t *testing.T) {
+	f := newFixture(t)
+	f.callAnvil("anvil_mine", 50, 0)
+	proxy, fault := f.startProxy()
+	fault.Store(new(rpcFault(func(writer http.ResponseWriter, body string, forward func(http.ResponseWriter)) {
+		var request struct {
+			Params []struct{ FromBlock, ToBlock hexutil.Uint64 }
+		}
+		if strings.Contains(body, "eth_getLogs") && json.Unmarshal([]byte(body), &request) == nil &&
+			request.Params[0].ToBlock-request.Params[0].FromBlock >= 10 {
+			http.Error(writer, "too many blocks", http.StatusBadRequest)
+			return
+		}
+		forward(writer)
+	})))
+	r := f.newRelayer(useNodes(proxy), func(options *relayer.Options) { options.Policy.Pairs = nil })
+	f.publishRound(time.Second, "100")
+	for range 12 {
+		r.step()
+	}
+	require.Zero(t, r.readMetric("uncompared_seconds"))
+
+	fault.Store(new(rpcFault(func(writer http.ResponseWriter, body string, forward func(http.ResponseWriter)) {
+		if strings.Contains(body, "eth_getLogs") {
+			writer.Header().Set("Retry-After", "60")
+			writer.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		forward(writer)
+	})))
+	require.Equal(t, []string{"update"}, f.newRelayer(useNodes(proxy)).settle())
 }
 
 func TestPriceOfAHandoverRoundIsRelayed(t *testing.T) {

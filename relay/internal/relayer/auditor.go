@@ -22,7 +22,7 @@ const (
 	headerRetention = 10 * time.Minute
 	// maxHeadersPerComparison bounds the requests to one endpoint in one step.
 	maxHeadersPerComparison = 16
-	// The search for HeaderAccepted starts lookbackBlocks before the first head. It repeats overlapBlocks, which a reorganization
+	// The search for HeaderAccepted starts lookbackBlocks before the first head. It repeats the last overlapBlocks, which a fork
 	// can have replaced, or a lagging backend omitted. Its pages shrink after an error, because providers limit the range.
 	lookbackBlocks, overlapBlocks = 1024, 8
 	minPageBlocks, maxPageBlocks  = 10, 256
@@ -127,14 +127,13 @@ func (a *auditor) scanEvents(ctx context.Context, at *block) error {
 		a.nextBlock = head - min(head, lookbackBlocks)
 	}
 	if a.settings.Version > 1 && a.nextBlock != head+1 {
-		first := min(a.nextBlock, head)
-		first -= min(first, overlapBlocks)
+		first := min(a.nextBlock, head-min(head, overlapBlocks))
 		last := min(head, first+a.pageBlocks-1)
 		query := ethereum.FilterQuery{FromBlock: new(big.Int).SetUint64(first), ToBlock: new(big.Int).SetUint64(last),
 			Addresses: []common.Address{a.Verifier}, Topics: [][]common.Hash{{contract.HeaderAcceptedTopic}}}
 		ctx, cancel := context.WithTimeout(ctx, max(a.AuditWait, minScanTimeout))
 		defer cancel()
-		events, err := ethnode.RetryRead(ctx, func() ([]types.Log, error) { return at.node.FilterLogs(ctx, query) })
+		events, err := ethnode.RetryRead(ctx, func() ([]types.Log, error) { return at.node.Events.FilterLogs(ctx, query) })
 		if err != nil {
 			a.pageBlocks = max(minPageBlocks, a.pageBlocks/2)
 			return err
@@ -146,7 +145,9 @@ func (a *auditor) scanEvents(ctx context.Context, at *block) error {
 			}
 			a.addHeader(newHeaderID(logged.Round, logged.Hash)).logged = logged
 		}
-		a.nextBlock, a.pageBlocks = last+1, min(maxPageBlocks, a.pageBlocks+1)
+		if a.nextBlock = last + 1; last == head {
+			a.pageBlocks = maxPageBlocks
+		}
 	}
 	if a.settings.Version == 1 || a.nextBlock > head {
 		a.scannedAt = a.Oracle.Now()

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/apiclient"
 	"github.com/pico-markets/oracle/relay/internal/contract"
 	"github.com/pico-markets/oracle/relay/internal/ethnode"
 )
@@ -63,6 +66,9 @@ type planner struct {
 	auditor *auditor
 	// keysDeferredAt is the verifier's round when storeKeys first yielded to a price update, or 0.
 	keysDeferredAt uint64
+	// missingTip is the last tip whose header no endpoint has proven, from missingSince on.
+	missingTip   contract.Tip
+	missingSince time.Time
 }
 
 // view is what one step knows.
@@ -166,6 +172,12 @@ func (p *planner) encodeRestart(ctx context.Context, state *contract.State, targ
 		return contract.SubmitHistory.Encode(target, &ancestor.Header, ancestor.proof)
 	case p.settings.Version == 1:
 		return nil, fmt.Errorf("a verifier of version 1 follows a restart only with a --url that has round %d: %w", state.Round, err)
+	}
+	if p.missingTip != state.Tip {
+		p.missingTip, p.missingSince = state.Tip, p.Oracle.Now()
+	}
+	if apiclient.GetErrorCode(err) != schema.CodePruned && p.Oracle.Now().Sub(p.missingSince) < p.ReplaceAfter {
+		return nil, err // A brief failure is no reason to void the results.
 	}
 	p.warn("no endpoint has the verifier's newest round, so the restart voids its stored results", "round", state.Round, "error", err)
 	return contract.SubmitHistory.Encode(target, nil, nil)
