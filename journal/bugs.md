@@ -723,3 +723,8 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SO756](bugs/SO756-slow-history-shields-accounts.md) | Slow history kept the example engine from ever learning a last bound | fixed. No release had it | `TestLastUpperBoundIncludesSkippedRounds` (`examples/liquidator/engine`) |
 | [SO752](bugs/SO752-closed-source-cancels-exclusions.md) | Beside a closed source, discovery excluded nothing in a conflict | fixed | `TestClosedSourceWithoutPairsLeavesEveryPairUnconfirmed`, `TestGroupsOfDiscovery` (`internal/feed`) |
 | [CL750, CL752](bugs/CL750-incomplete-page-hides-later-candles.md) | An incomplete page hid later candles, and `GetTruncation` missed a shared acknowledgement | fixed. No release had the code | `TestCandlesThatNoEndpointHasHideNoLaterOnes`, `TestAcknowledgementOfAnotherProcessResumesARunningClient` (`client`) |
+| [EV750](bugs/EV750-proven-round-survives-truncation.md) | A proven round stayed provable after a truncation | fixed | `TestStaleRestartVoidsTheResultsAndTheProofsOfDroppedRounds` (`relay/internal/contract`) |
+| [EV751](bugs/EV751-stale-restart-keeps-dropped-price.md) | A stale restart could not void a dropped price | fixed | `TestStaleRestartVoidsTheResultsAndTheProofsOfDroppedRounds` (`relay/internal/contract`) |
+| [EV752](bugs/EV752-one-refused-read-voids-prices.md) | One refused read made the relayer void all stored results | fixed | `TestBriefFailureOfHistoryVoidsNoResult` (`relay/internal/relayer`) |
+| [EV753](bugs/EV753-refused-log-query-stops-prices.md) | A `Retry-After` for `eth_getLogs` stopped all updates | fixed | `TestLimitsOfEventQueriesStopNeitherPricesNorTheSearch` (`relay/internal/relayer`) |
+| [EV754](bugs/EV754-log-search-never-reaches-head.md) | The search for events fell behind at 10 blocks per query | fixed | `TestLimitsOfEventQueriesStopNeitherPricesNorTheSearch` (`relay/internal/relayer`) |
