@@ -441,7 +441,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SE19](bugs/SE19-read-errors-delete-marker.md) | one start during I/O errors deleted the checkpoint marker | fixed | `TestStartDuringReadErrorsHidesNoRoundAfterwards` (`internal/store`) |
 | [SE20](bugs/SE20-hung-upstream-throttles-backfill.md) | one hung upstream limited the backfill to 3 transcripts a second | fixed | `TestHungUpstreamIsNotAskedForEveryBatchOfTranscripts` (`internal/gateway`) |
 | [SE21](bugs/SE21-history-delays-latest.md) | readers of past prices delay the latest price on a validator | fixed | `TestDeferrableRequestsDelayNoOtherAtTheRateLimit` (`internal/api/httpserver`) |
-| [SE22](bugs/SE22-plain-text-errors.md) | some bad requests get plain text without CORS | fixed in the manual, which states it | `TestUnparsableRequestIsRefusedWithItsStatus` (`internal/api`) |
+| [SE22](bugs/SE22-plain-text-errors.md) | some bad requests get plain text without CORS | fixed | `TestUnparsableRequestGetsAJSONError` (`internal/api`) |
 | [SE23](bugs/SE23-read-errors-prune-history.md) | one start during read errors hid the intact history | fixed | `TestStartDuringReadErrorsHidesNoRoundAfterwards` (`internal/store`), `TestCheckpointMarkerHidesNoEarlierRound` (`internal/store`) |
 | [SE24](bugs/SE24-read-errors-discard-transcripts.md) | read errors discarded intact transcripts | fixed | `TestUnreadableFilesAreServedAgainOnceTheDiskRecovers` (`internal/store`), `TestIntactTranscriptThatAnEarlierReleaseRenamedIsServed` (`internal/store`) |
 | [SE25](bugs/SE25-transient-error-discards-log.md) | one start during read errors discarded an intact log | fixed | `TestUnreadableLogIsReplacedOnlyWhenTheMemberSigns` (`internal/node`) |

@@ -47,13 +47,15 @@ func TestBodyWhoseTruncationIsInvisibleIsNotCacheable(t *testing.T) {
 	}
 }
 
-func TestUnparsableRequestIsRefusedWithItsStatus(t *testing.T) {
+func TestUnparsableRequestGetsAJSONError(t *testing.T) {
 	t.Parallel()
 	url := newNetwork(1).StartNode(t, apitest.NodeOptions{}).URL
 	for status, head := range map[int]string{
 		400: "GET /v1/prices/%zz HTTP/1.1", 431: "GET /v1/status HTTP/1.1\r\nCookie: " + strings.Repeat("a", 40_000),
 	} {
-		assert.Equal(t, status, sendRawRequest(t, url, head).status)
+		received := sendRawRequest(t, url, head)
+		received.requireError(t, status, schema.CodeBadRequest)
+		assert.Equal(t, "*", received.header.Get("Access-Control-Allow-Origin"))
 	}
 }
 

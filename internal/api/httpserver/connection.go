@@ -72,7 +72,18 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-func (c *Connection) Write(data []byte) (total int, err error) {
+func (c *Connection) Write(data []byte) (int, error) {
+	converted := convertParserError(data)
+	if converted == nil {
+		return c.writeChunks(data)
+	}
+	if _, err := c.writeChunks(converted); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+func (c *Connection) writeChunks(data []byte) (total int, err error) {
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
 		if !c.isExempt.Load() {
 			c.chargeCPU(systemCallCost + time.Duration(len(chunk))*writtenByteCost)

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"regexp"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -25,6 +27,10 @@ const (
 	// MaxExcessConnections bounds the refused and displaced connections that a listener has open beyond MaxConnections.
 	MaxExcessConnections = maxPendingRefusals + maxDisplacedConnections
 )
+
+// parserErrorPattern matches the response that net/http writes, in one call, for a request that it cannot parse.
+var parserErrorPattern = regexp.MustCompile(
+	`^HTTP/1\.1 ([45]\d\d) [^\r]*\r\nContent-Type: text/plain; charset=utf-8\r\nConnection: close\r\n\r\n`)
 
 // IsEventSource reports whether the client of r would never reconnect after status 503.
 func IsEventSource(r *http.Request) bool {
@@ -60,6 +66,20 @@ func (s *Server) writeRefusal(socket net.Conn, isEventSource bool) {
 	}
 	_ = socket.SetWriteDeadline(time.Now().Add(refusalWriteTimeout))
 	_, _ = socket.Write(response)
+}
+
+// convertParserError returns the JSON form of a response that matches parserErrorPattern, and otherwise nil.
+func convertParserError(response []byte) []byte {
+	match := parserErrorPattern.FindSubmatch(response)
+	if match == nil {
+		return nil
+	}
+	status, _ := strconv.Atoi(string(match[1]))
+	message := "request is not valid HTTP/1.1"
+	if status == http.StatusRequestHeaderFieldsTooLarge {
+		message = fmt.Sprintf("request exceeds the limit of %d bytes", maxHeadBytes)
+	}
+	return formatResponse(status, "application/json", fmt.Appendf(nil, `{"error":{"code":"bad_request","message":%q}}`, message))
 }
 
 // formatResponse returns the last response of a connection.
