@@ -28,6 +28,7 @@ The first six were tried or argued on a prototype.
 - **No vote after a late proof.** The prototype only refused to enter.
 - **Freshness.** A node is recovered once the discovery has ended. Members of W/3 that have passed their fences end it at once, so an ordinary start costs nothing.
 - **No search on the protocol loop.** A lag proof can need a search of the stored rounds, so it is a job like a sync response. Otherwise 256 non-members could delay votes.
+- **2 s beside a current third.** With 3 s, the failover of a needed member missed 4 rounds of 1 s instead of 3 (`TestFailoverAtEveryRequestOfARound`). Members of W/3 that have passed their fences hold a ballot of every certified round, so the earlier wait of 2 s stays there.
 - **The status** names the proven round in `wait_reason`.
 
 ## Cost

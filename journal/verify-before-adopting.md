@@ -12,7 +12,7 @@ A model then read every path on which the protocol loop returns an error, and ev
 | Any other ballot | A quorum has signed it, and its header is stored, or passes `CheckParent` against a stored round with its results |
 | A decided restart | `adoptBase` repeats `CheckParent` before it truncates, because the chain may have moved since the proof |
 | A base's certificate, or endorsements | One pairing under the base's own committee |
-| Synced rounds and jumps | Their links and certificates, and the checkpoint if their committee has retired |
+| Synced rounds and jumps | Their links and certificates, and the checkpoint if their committee has retired or a restart before the checkpoint has superseded them |
 
 ## Exits
 

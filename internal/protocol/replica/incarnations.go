@@ -189,14 +189,20 @@ func (r *Replica) receiveIncarnationProof(p *peers.Peer, proof *wire.BallotProof
 
 	decision, err := r.signing.GetChain().VerifyDecision(proof)
 	switch {
-	case decision != nil && decision.Claim == claim &&
-		(r.config.CheckRetiredKeys == nil || r.config.CheckRetiredKeys(&decision.Base.Header) == nil):
+	case decision != nil && decision.Claim == claim && r.mayContinueFromBase(decision):
 		r.incarnations.noteDecision(decision, err == nil)
 	// A node that has yet to fetch a handover cannot verify the restarts of the next committee.
 	case !errors.Is(err, restart.ErrOtherCommittee):
 		p.ProofAllowedAt = r.clock.Now + proofForgeryDelay
 		r.reportDrop(wire.DropInvalid)
 	}
+}
+
+// mayContinueFromBase compares the base of decision with the checkpoint, unless that restart can have dropped the checkpoint's round.
+func (r *Replica) mayContinueFromBase(decision *restart.Ballot) bool {
+	isSupersededBy := r.config.Checkpoint.IsSupersededBy
+	return isSupersededBy != nil && isSupersededBy(decision.Incarnation, r.tip.Committee.Hash()) ||
+		r.config.CheckRetiredKeys == nil || r.config.CheckRetiredKeys(&decision.Base.Header) == nil
 }
 
 // applyRestartDecision moves the tip to the base of a decided restart, or toward it, and reports whether it has.

@@ -9,6 +9,9 @@ import (
 // DiscoveryTimeout covers the longest redial delay of package p2p, 1.5 s, and 4.5 round trips of 330 ms until a lag proof.
 const DiscoveryTimeout = 3 * time.Second
 
+// certificateTimeout replaces it beside a current third, whose ballots keep every round. An absent member can add only a certificate.
+const certificateTimeout = 2 * time.Second
+
 // Lag is what the nodes outside the mesh have shown of the rounds after the tip.
 type Lag struct {
 	// IsProven means that a verified header is beyond the tip's child, and IsHandoverProven that the tip's committee has retired.
@@ -75,6 +78,9 @@ func (r *Requester) observeConnections(s Situation) {
 func (r *Requester) findDiscoveryEnd(s Situation, restart uint64, fetchStartAt time.Duration) (endAt time.Duration) {
 	if s.Own.GetFence() != 0 && s.mayLackAnswer(restart) {
 		endAt = r.connectedSince + DiscoveryTimeout
+		if s.HasCurrentThird() {
+			endAt = r.connectedSince + certificateTimeout
+		}
 	}
 	if s.isAnyNodeAhead() {
 		endAt = max(endAt, max(fetchStartAt, r.tipChangedAt, r.aheadSince)+s.Members.GetStallTimeout())
