@@ -15,3 +15,6 @@ A reviewer (a model) found the first three weaker, as a cost of the fix, and not
 `TestGeneratorDrawsEveryChoice` drew 400,000 rules, and missed one choice once the schema had the new fields. It now draws until it has seen every choice, at most 4 million times, and still fails for a choice that cannot be drawn.
 
 `TestStatusNamesWhyNoUpstreamDelivers` required that a gateway stays behind an upstream that lacks its next two rounds. The gateway now jumps, so the test's upstream also lacks a restart, and the same reason is required.
+
+`TestPeersWithAGapServeAJumpToANodeBelowIt` required a jump in seed 9402320. The wait shifts that seed's faults, so no gap arises in it any more. `TestMembersThatLoseDifferentRoundsCatchUp` keeps the seed with all invariants, and requires jumps in two similar ones.
+None of 400 such seeds fails if a peer that lacks the next round refuses every jump. The scripted `TestNeededNodeContinuesAfterRoundsThatEveryDiskHasLost` and `TestHandoversOfAJumpSpanSeveralResponses` do, so they now cover that fault.
