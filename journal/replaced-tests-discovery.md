@@ -10,7 +10,7 @@
 | `TestPowerLossResumesWithABareQuorum` (real processes) | The first round that is due after the connections | 3 s later. Without that, all four runs at 500 ms and 1 s failed |
 | `TestPowerLossResumesWithTheFirstRoundThatIsDueAfterTheStart` (real processes) | The same, in epochs of 4 rounds | The same limit in a long epoch. The old workload, with 3 s more, is `TestPowerLossNearAnEpochBoundaryResumesAfterTheDiscovery` |
 
-A reviewer (a model) found the first three weaker, as a cost of the fix, and not wrong before. The last two have had no review.
+A model-made [review](review-tests-after-0.3.0.md) found all five weaker, as a cost of the fix, and not wrong before.
 
 `TestGeneratorDrawsEveryChoice` drew 400,000 rules, and missed one choice once the schema had the new fields. It now draws until it has seen every choice, at most 4 million times, and still fails for a choice that cannot be drawn.
 

@@ -1,9 +1,10 @@
 # Tests that the sound price rules replaced
 
 All are in `internal/feed`. [The rules](sound-price-rules.md) withhold a firm price in inputs that a frozen market can also produce.
-Each test below keeps its input, and still rejects every wrong price. Where it required a firm price, it now requires bounds around the market, or states the higher count.
-Most rows are therefore costs of the rules: the old tests were not wrong, and the new ones are weaker. An independent review (a model) found the old expectation wrong only in
-`TestClosedMarketHasNoPriceAndIsNoFault` and `TestWildOutliersOnManyPairsLeaveAQuietPairPriced`, and no test that accepts a wrong price which it rejected before.
+Each test below but those of the last row keeps its input, and each still rejects every wrong price. Where it required a firm price, it now requires bounds around the market, or states the higher count.
+Most rows are therefore costs of the rules: the old tests were not wrong, and the new ones are weaker. An independent [review](review-tests-after-0.3.0.md) (a model) found the old expectation wrong only in
+`TestClosedMarketHasNoPriceAndIsNoFault` and `TestWildOutliersOnManyPairsLeaveAQuietPairPriced`, and no test below that accepts a wrong price which it rejected before.
+That review also lists two tests of the new rules that were loosened later.
 
 | Test | Rule | Before | Now |
 |---|---|---|---|

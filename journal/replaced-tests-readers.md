@@ -2,7 +2,7 @@
 
 | Test | Why it was wrong | Its replacement |
 |---|---|---|
-| "the engine starts without a checkpoint, and no unlisted or unpriced pair shields an account" (`sdk/typescript/test/live/readme.test.ts`) | It required a liquidation on collateral that had never had a bound, which is SO601 | The same run with a pair that is delisted, before and after a restart. `readme-engine.test.ts` covers unpriced pairs |
+| "the engine starts without a checkpoint, and no unlisted or unpriced pair shields an account" (`sdk/typescript/test/live/readme.test.ts`) | It required a liquidation on collateral that had never had a bound, which is SO601 | The same run with a pair that is delisted, before and after a restart. `readme-engine.test.ts` covers a pair that has lost its price. No test has one that was never listed or never priced |
 | `TestCrashLiquidatesOnlyInAFreshPricedRound` (`examples/liquidator`) | It required the engine to ignore the bound of a round that it had skipped | The round without a price now precedes the stale crash. Every step and expected line remains |
 | `TestIdleClientSavesItsCheckpointWithinAMinute` (`client`) | It required the file to lack a returned round, which is CL611 | `TestCheckpointIsSavedBeforeItsRoundIsReturned`, and `TestIdleClientRepeatsAFailedWriteWithinAMinute` for the timer |
 | `TestFailedPeriodicCheckpointWriteDoesNotStopReads` (`client`) | It required that no read waits for a write, which the fix of CL611 costs | The same fault. The first read waits exactly 250 ms, and later ones not at all |

@@ -5,7 +5,7 @@ The [comparison](review-compaction.md#deleted-tests) found these tests in no oth
 | Test of 9cdf2d5 | Now covered by |
 |---|---|
 | `TestMerklePathsVerifyForAllSizes`, `TestMerklePathRejectsEveryChange` | `TestFormat1MerklePathsVerifyForAllSizes`, `TestFormat1MerklePathRejectsEveryChange`; for format 2, `TestMultiproofCertifiesResultsByPermanentID` |
-| `TestUnparsableRequestGetsAJSONError` | `TestUnparsableRequestIsRefusedWithItsStatus`, with the same requests. It is weaker: commit e10030d53 gave up the JSON body and the CORS header of that answer |
+| `TestUnparsableRequestGetsAJSONError` | The same test again. Commit e10030d53 gave up the JSON body and the CORS header of that answer, and 807f0d20 restored them |
 | `TestAnswerThatSkipsMinRoundCarriesItsHeader` | History proofs replace that header: `TestLatestValuesProveEveryRecentCheckpoint` |
 | `TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote` | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote` |
 | `TestKnownFrozenReplicasOutvoteAsManyRightBooks` | A case of `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory` |
