@@ -89,6 +89,7 @@ Each file records one design decision: the problem, every option with its number
 - [Isolation: no endpoint and no local convenience stops a read](isolation.md)
 - [Go SDK: load, forks, roots of trust and derived prices](go-sdk.md)
 - [The Go SDK on history proofs](go-sdk-layers.md)
+- [The state of truncations in a client](truncation-state.md)
 - [A second verifier from the documents](typescript-sdk.md)
 - [Keeping one endpoint from stopping the TypeScript SDK](typescript-isolation.md)
 - [History proofs in the TypeScript SDK](typescript-history-proofs.md)
@@ -131,6 +132,7 @@ Each file records one design decision: the problem, every option with its number
 ## Model-made reviews
 
 - [Model-made trial of the manual](manual-trial.md)
+- [Independent tests after 0.3.0](independent-tests-after-0.3.0.md)
 - [Review of bounds, restarts and history proofs](review-bounds-and-restarts.md)
 - [Review of the SDKs, gateway, store and node](review-clients-and-nodes.md)
 - [Review of the closure and the reservation](review-closing.md)
@@ -171,5 +173,8 @@ Each file records one design decision: the problem, every option with its number
 - [Tests of the sources that interval fusion replaced](replaced-tests-sources.md)
 - [Tests replaced with endorsements and linked orphans](replaced-tests-endorsements.md)
 - [Replaced tests of the store](replaced-tests-store.md)
+- [Tests replaced with the fixes to the store's files](replaced-tests-operator.md)
+- [Tests that the discovery has changed](replaced-tests-discovery.md)
+- [Replaced tests: readers](replaced-tests-readers.md)
 - [Replaced tests of the TypeScript SDK](replaced-tests-typescript-sdk.md)
 - [Loosened tests](loosened-tests.md)
