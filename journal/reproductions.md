@@ -59,3 +59,16 @@ Some scripts timed a crash by counting the writes of the log, which have changed
 The last script supposes that Kraken's trigger `bbo` fires only for a new price ([SO16b](bugs/SO16b-kraken-size-changes.md)). A constant quote is then `frozen`, and the pair has no price while a second of its three vendors is down.
 A public recording refutes that premise. In `test/fixtures/raw/kraken/bbo` of winterchill-trading/kraken-feed (ebd82eb), 102 of 147 updates of BTC/USD change only a size, without a trade.
 The recording has no pegged pair.
+
+## Ports after 0.3.0
+
+[`scripts/reproduction-ports.patch`](scripts/reproduction-ports.patch) adapts the testers' Python scripts to release 0.4.0. Apply it with `patch -p1` in the directory that holds their `bugs/` and `open-bugs/`.
+It changes 13 files, and adds one script, which repeats CO605 with separate signers. The ports follow peer protocol 4, a round of four network delays, the new check before an upgrade, and `--force` for unpriced pairs.
+
+Three kinds of port change what a script accepts or sets up:
+
+- The control of `fork_at_handover_is_not_submitted` also passes if a verifier of version 2 follows the truncation.
+- Scripts that need an uncertified base now also accept an endorsed one, or prevent the endorsement by a lost log or withheld reveals.
+- `upgrade_halts_after_passed_check` also passes if `oracle restore` refuses the damaged stores, so that nobody switches.
+
+The JSON errors of [SE22](bugs/SE22-plain-text-errors.md) are back since 807f0d20, so the weaker judgement of `serving/plain_text_errors` above no longer describes the product.
