@@ -1,7 +1,8 @@
 # Bugs
 
 Every bug that was known at 4f00945 or found since. Its journal file has the finder, the cause, the attempts and the cost.
-An open bug's test is an expected failure: it passes while the bug shows, and fails once it no longer does.
+An *expected failure* passes while its bug shows, and fails once it no longer does. Some open bugs have none, and their tests cover only a fixed part.
+RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), and no bugs of the product.
 
 ## Open, in whole or in part
 
@@ -16,11 +17,11 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO312](bugs/CO312-waits-before-an-epoch-boundary.md) | Waits before each epoch boundary add up | open. Its fix changed a released signed format, and is undone. | expected failures: `TestKnownEpochBoundaryDelaysASample`, `TestKnownWaitsForCommitsBuildABacklogInShortEpochs` (`internal/protocol/scenarios/pacing`) |
 | [CO313](catch-up-without-rounds.md#what-remains) | A lagging node stays behind | partly fixed. A validator now continues after any rounds and restarts that every honest disk has lost. A gateway still waits if its upstreams have lost the hashes across a restart. Two cases of validators need a further restart or a crash during the jump. | `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`), and the expected failure `TestKnownGatewayStaysOnABranchWhoseRestartEveryUpstreamHasLost` (`internal/gateway`) |
 | [CO314](pacing-clock.md) | Late rounds at short periods | open. About one random seed in 1,500 with 5 members fails at 1 s or 500 ms: by KP15, by backlogs after a recovery, or by a fence that [outlasts a stall by a window](costs-of-a-start.md#the-untraced-seed-of-co314). | `oracle-sim trace 90227 --members 5 --period 1s` at efba6887, and `oracle-sim trace 6301233 --members 4 --period 500ms`, where clocks 29 s apart beside a faulty member unprice a round |
-| [CO316](cpu-per-round.md) | Rounds of 4,000 pairs back up on a saturated machine | partly fixed. With [packed reveals](reveals-on-disk.md), 120 validators of 4,000 pairs at 1 s keep up on one shared disk. A backlog still does not drain while an overload lasts. | `TestValidatorsThatStartTogetherSaveInDifferentRounds` (`internal/feed`), `TestPackedRevealsAreRestoredFromTheLogAndTheTranscript` (`internal/node`) |
+| [CO316](cpu-per-round.md) | Rounds of 4,000 pairs back up on a saturated machine (also SC4) | partly fixed. With [packed reveals](reveals-on-disk.md), 120 validators of 4,000 pairs at 1 s keep up on one shared disk. A backlog still does not drain while an overload lasts. | `TestValidatorsThatStartTogetherSaveInDifferentRounds` (`internal/feed`), `TestPackedRevealsAreRestoredFromTheLogAndTheTranscript` (`internal/node`) |
 | [CO402](one-agreement.md) | An equivocation after a closure withdraws a commit, and only evidence records that, not the header | open. | `TestLeaderOmitsAnEquivocatorOnWhoseCommitsMembersHaveClosed` (`internal/protocol/scenarios/voting`) |
 | [CO485](review-views-and-proposals.md) | Nullify votes sent in advance can fail an honest leader's view if needed voters are a round trip of over 3T/4 away | open, minor | none (CO481's script with a delay of 108 ms, measured before that fix) |
 | [KE20b](bugs/KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`) |
-| [KE21](bugs/KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | partly fixed. The steps of wide books no longer widen busy streams. After a vendor contradicts the others, the report is not firm for up to 15 s longer. | `TestFastClockLetsBusyBooksRefuteTheStepOfAWideBook`, `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
+| [KE21](bugs/KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | partly fixed. The steps of wide books no longer widen busy streams. After a vendor contradicts the others, the report is not firm for up to 15 s longer. | `TestFastClockLetsBusyBooksRefuteTheStepOfAWideBook`, `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`), with expected failures |
 | [KE24](bugs/KE24-stream-abstentions.md) | streams and outages cause abstentions | partly fixed. With a round trip of 2 s, streams that deliver orders expire in a quarter of the samples. A stall, and a depeg that only the rate's last vendor shows, are assumptions. | `TestKnownSlowPingsExpireStreamsThatDeliverOrders`, `TestDepegWithOneVendorOfTheRateEqualsItsErrorInARally`, `TestStalledStreamsEqualAFallDuringTheStall` (`internal/feed`) |
 | [KE25](bugs/KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot calls a pair that was delisted in format 1 unlisted, until it has loaded the old committees. | `TestDelistingsNeedNoListOfPairs` (`client`), `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`) |
 | [KP4](bugs/KP4-unpriced-round-after-outage.md) | the first round after an outage has no price | partly fixed. If honest members of at most a third of the weight committed before the outage ended, and the quorum needs them, that one round has no prices and can take half a period. | `TestFaultyTicksCannotSplitTheCommitsAfterAnOutage`, `TestTickQuorumOfASkippedRoundCannotCauseNoPrice`, `TestTicksOfDisconnectedMembersCompleteNoTickQuorum`, and the expected failure `TestCommitsOfAMinorityDuringAnOutageCostNoPrices` (`internal/protocol/scenarios/pacing`) |
@@ -34,9 +35,9 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KP16](bugs/KP16-clock-spread-skips-rounds.md) | with honest clocks over a period apart, faulty members skip or unprice rounds | open. The handover is fixed. Outages are not better (77 unpriced rounds in 180 attacked outages before, 92 now; mostly KP4). | `TestKnownClockSpreadSkipsRoundsAfterAnOutage` (`internal/protocol/scenarios/pacing`) |
 | [KP17](bugs/KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | open, narrowed. Only late rounds at 5 to 20 s; no attack is known below 5 s. | `TestFaultyTicksCannotLeaveAFetchingMemberBehind` (`internal/protocol/scenarios/pacing`) replaces the expected failure |
 | [KP21](bugs/KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. A member on 1 Mbit/s receives a missed round from most of its peers. Faulty members can cause repeated builds of a block, and with packet loss sometimes fail an honest leader. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/protocol/scenarios`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/protocol/scenarios/sync`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/protocol/scenarios/sync`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`) (`cmd/oracle-sim`) |
-| [OP301](costs-of-a-start.md) | The documented rolling restart unprices pairs | partly fixed. With `oracle ok-to-stop`, no pair lost its bounds in 136 rounds at 4,000 pairs, but up to 74 thin pairs lost their firm price. That loss is [an assumption](review-unlinked-rounds.md#the-proof-for-op301) while the member is absent. Its warm-up of up to 10 s prolongs it. In one of 99 small runs, one pair had no price for a round, which is not traced and did not recur in 350. | `TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice` (`test`), `TestFirmPriceThatNeedsOneMemberIsLostWithItsReport` (`chain`) |
+| [OP301](costs-of-a-start.md) | The documented rolling restart unprices pairs, so its test can fail intermittently (RV12) | partly fixed. With `oracle ok-to-stop`, no pair lost its bounds in 136 rounds at 4,000 pairs, but up to 74 thin pairs lost their firm price. That loss is [an assumption](review-unlinked-rounds.md#the-proof-for-op301) while the member is absent. Its warm-up of up to 10 s prolongs it. In one of 99 small runs, one pair had no price for a round, which is not traced and did not recur in 350. | `TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice` (`test`), `TestFirmPriceThatNeedsOneMemberIsLostWithItsReport` (`chain`) |
 | [OP400](separate-signer.md) | A standby fetches each round's uncoded reveals from any validator, not from its own active node, which could load 100 Mbit/s uplinks at 4,000 pairs if most members run one (calculated) | open. | no test |
-| [OP423](proposals-through-the-network.md#removals-beside-other-changes) | A removal that gets its quorum while another change is pending takes effect one epoch later | partly fixed. A listing is pending only in the last tenth of an epoch, also if it is approved as a file. A change of members can be pending for the whole epoch. | `TestListingThatIsApprovedAsAFileLeavesTheHandoverToARemoval`, and `TestRemovalIsApprovedBesideAPendingListing`, which asserts today's behavior (`internal/proposals`) |
+| [OP423](proposals-through-the-network.md#removals-beside-other-changes) | A removal that gets its quorum while another change is pending takes effect one epoch later (also KN21) | partly fixed. A listing is pending only in the last tenth of an epoch, also if it is approved as a file. A change of members can be pending for the whole epoch. | `TestListingThatIsApprovedAsAFileLeavesTheHandoverToARemoval`, and `TestRemovalIsApprovedBesideAPendingListing`, which asserts today's behavior (`internal/proposals`) |
 | [SO83](bugs/SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | open. Beside a noisy vendor, 227 of 260 reports are not firm in a calm market, and 125 of 130 in a trend. | `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
 | [SO92](bugs/SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | open. 9 of 15 reports are not firm. | `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
 | [SO134](bugs/SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | open. None of 16 reports is firm. | `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
@@ -45,12 +46,12 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO213](bugs/SO213-flicker-of-both-sides.md) | a wide book whose sides both flicker unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerOfBothSidesUnpricesQuietBooks` (`internal/feed`) |
 | [SO272](bugs/SO272-return-after-a-step-unprices-quiet-books.md) | a wide book that returns after a step unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks` (`internal/feed`) |
 | [SO274](bugs/SO274-flicker-near-the-price-unprices-quiet-books.md) | a flicker near the price unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerNearThePriceUnpricesQuietBooks` (`internal/feed`) |
-| [SO280](bugs/SO280-fewer-firm-reports.md) | Fewer reports are firm than under the vote | open. One validator has 83% firm reports instead of 87% with three healthy vendors, and 96.7% instead of 97.9% with five. | `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`) |
+| [SO280](bugs/SO280-fewer-firm-reports.md) | Fewer reports are firm than under the vote | open. One validator has 83% firm reports instead of 87% with three healthy vendors, and 96.7% instead of 97.9% with five. | `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`), with expected failures |
 | [SO283](bugs/SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`) |
 | [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`) |
 | [SO607](bugs/SO607-outlier-erases-a-crash.md) | One outlier erased a crash that the validators had already seen | partly fixed. Frequent outliers of the only vendor that is not frozen can still hide a move from the bounds, in 7 of 124,290 random reports. | `TestOutlierErasesNoEarlierMoveOfItsVendor`, and the expected failure `TestKnownFrequentOutliersBesideFrozenVendorsHideAMove` (`internal/feed`) |
 | [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | partly fixed. A fall that begins after the start of the last poll is missed. | `TestBoundsOfLateObservationsContainAFallingMarket`, and the expected failure `TestKnownSlowPollsMissTheStartOfAFall` (`internal/feed`) |
-| [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`) |
+| [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | open | the expected failure `TestKnownLogThatAPowerLossDestroysKeepsItsMemberOut` (`internal/protocol/scenarios/recovery`) |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | open | the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
 | [SC2](bugs/SC2-backlog-under-attack.md) | A Byzantine third causes a backlog at 1 s | open | the expected failure of KP15 |
@@ -63,6 +64,31 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check obeys a ban, but keeps `min_interval` apart from the running feed. | `TestKnownProbeIgnoresTheMinIntervalOfTheRunningFeed` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
 | [CL751](bugs/CL751-abandoned-incarnation-narrows-truncation.md) | A restart from an abandoned incarnation drops rounds below the reported range | open | `TestKnownRestartFromAnAbandonedIncarnationNarrowsTheRange` (`client`) |
+| [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | open. Dating quotes by the members' clock was not built. It would help a single slow member, but not if most of the weight is slow. | the expected failure `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. The last vendor of a rate is fixed, and the known seed of two frozen rates passes. Busy books that follow two frozen rates still outvote the right vendor. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`) |
+| [KE13](bugs/KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | partly fixed. It remains if every upstream lags and misreports the members' clock. The deleted wait of 30 s after each start closed that case. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`) |
+| [SO282](bugs/SO282-lying-third-widens-bounds.md) | A lying third beside a few abstentions leaves no usable bounds | open. A report that neither estimates nor objects needs a new signed format. Omitting the reach to a quorum's estimates beside a quorum of narrow bounds was not tried. | `TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers` (`chain`) |
+| [CL120](bugs/CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | partly fixed. The client waits for other endpoints for only 0.5% of the checkpoint's age, from 500 ms, so a slower honest endpoint comes too late. Without any honest endpoint, it is an assumption. | `TestStaleCheckpointHidesNoRetirement` (`client`), `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`) |
+| [SO211](bugs/SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | partly fixed. Two vendors that are frozen behind 9 or more replicas each still set a firm price after a start without history. | `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks` (`internal/feed`) |
+| [SO281](bugs/SO281-same-dispersed-vendors.md) | Dispersed venues gave a firm price 62 bps off | partly fixed. While venues are dispersed, narrow books that all overlap on one side of the market still give a firm price. | `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice` (`internal/feed`) |
+| [CL312](review-history-proofs.md) | A gateway stores past rounds that retired keys have forged | partly fixed. It remains for committees that retired in format 1. The SDKs refuse those rounds, but a reader of plain JSON gets them. | `TestRetiredKeysCannotForgeAPastRoundOfACatchUp`, `TestForgedHandoverRaisesTheAlarmInsteadOfStallingACatchUp` (`internal/gateway`) |
+| [KE18](bugs/KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term, and forged rounds of it | partly fixed. In format 2, past rounds and bundles need a proof under unretired keys. In format 1, an offline audit accepts retired keys. | `TestRetiredKeysCannotForgeABundle` (`client`), `TestRetiredKeysCannotForgeHistoryOfTheirTerm` (`client`) |
+| [KE15](bugs/KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | partly fixed. In format 2, an endpoint without a proof of descent serves no price. In format 1, the SDKs can still miss a fork. | `TestOtherBranchServesNoPriceWithoutItsProof` (`client`) |
+| [CL70](bugs/CL70-proxy-hides-branch.md) | Behind a proxy, a read by round moved a client to the other branch | partly fixed. In format 2, each answer is proven against the checkpoint. Format 1 has no such proof. | `TestOtherBranchServesNoRoundBeforeTheCheckpoint` (`client`), `TestOtherBranchServesNoRoundAfterTheCheckpoint` (`client`) |
+| [CL205](bugs/CL205-http2-couples-history-and-latest.md) | Over HTTP/2, reads of history stopped reads of the latest price | partly fixed. At most 4 lists run at once, and on a link that is too slow for those, a latest read can still time out. | `TestHistoryOnASaturatedLinkStopsNoLatestRead` (`client`) |
+| [KN7](bugs/KN7-firm-reports-over-50-bps.md) | Firm reports are over 50 bps off without a vendor fault | open. The errors of single reports are traced. One certified error of 54 bps is not. | None |
+| [KN13](bugs/KN13-candle-extremes-are-unproven.md) | An endpoint can hide a verified candle's true extremes and gaps | open | None |
+| [KN15](bugs/KN15-adapters-never-read-a-live-vendor.md) | No adapter has read a live vendor | open | None |
+| [KN20](bugs/KN20-liveness-of-restarts.md) | Restarts are slow beside faulty members, and probably have more liveness defects | open | None |
+| [KN22](bugs/KN22-untested-overload-and-blocked-panic.md) | A panic can block on a full standard error, and three overloads are untested | open | None |
+| [KN25](bugs/KN25-saturated-validators-miss-a-crash.md) | In a crash, saturated validators give rounds without estimates | open | None |
+| [KN26](bugs/KN26-halt-outlasts-its-streams.md) | A trading halt outlasts the loss of every stream, and a wild outlier removes a bound | open | None for the halt or the outlier. The slow pings have KE24's expected failure |
+| [KN28](bugs/KN28-targets-missed-or-unshown.md) | Some performance targets are missed, or were not measured again | open | None |
+| [KN38](bugs/KN38-contracts-are-unaudited.md) | The contracts are unaudited, and parts of them are untested | open | None |
+| [RV5](bugs/RV5-no-owner-of-a-deadline.md) | No component owns a round's deadline | open. The waits of one round now have one limit (CO100, CO130), but those of consecutive rounds and views still add up. | the expected failures of CO120, CO312, KP7 and KP15 |
+| [SO77](bugs/SO77-noisy-vendor.md) | a vendor with noisy errors unprices books that have few orders | open. It has returned with the sound price rules, and its test is now an expected failure of SO83: 227 reports are not firm instead of at most 2. | `TestKnownNoisyVendorUnpricesBooksWithFewOrders` (`internal/feed`) |
+| [SO82](bugs/SO82-noisy-rate-vendor.md) | one noisy vendor of a rate unprices directly quoted pairs | open. It has returned with the sound price rules, and its test is now an expected failure of SO92: 9 of 15 reports are not firm instead of none. | `TestKnownNoisyVendorOfARateUnpricesDirectBooks` (`internal/feed`) |
+| [OP304](costs-of-a-start.md) | A restart waited 2 s for absent members, which skipped rounds at short periods | open. It has returned with the [discovery](discovery.md#cost), whose wait of 3 s costs three rounds of 1 s after a power loss. That wait limits forks from old disks. | `TestPowerLossBesideAnAbsentMemberResumesAfterTheDiscovery` (`internal/protocol/scenarios/recovery`), which allows the wait |
 
 ## Assumptions
 
@@ -70,16 +96,12 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
-| [CL120](bugs/CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | assumption. If no endpoint shows a retirement in time, forged rounds look like a network without that handover. | `TestStaleCheckpointHidesNoRetirement` (`client`), `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`) |
 | [CO102](bugs/CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | assumption. A key runs in one process at a time. With two, a starting member that cannot dial the original keeps the first that connects, and reports each process to the other. | `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestMemberThatMeetsTheCopyFirstKeepsOneProcessAndReportsBoth` (`internal/p2p`) |
 | [CO420](disk-syncs.md) | A wiped validator with a clock far behind commits twice | assumption. A start on a lost disk with a clock 46 s behind is outside the assumption about old disks, but the simulator's generator can combine the two, and then reports two commits. | `oracle-sim trace 45202697` at fa030f4b |
 | [KE3](bugs/KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | assumption. The random case is fixed, and the age shows the rest. A healthy market gives the same input: one busy book and two quiet ones at a constant price. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE5](bugs/KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | assumption. The age shows the silence. A healthy market gives the same input: a quiet pair between two orders. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | assumption. A healthy market gives the same input: two timely vendors, a right clock, and one wrong vendor. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | assumption. The case of a rate's last vendor is fixed. Two vendors that freeze a rate while their converted books go on look like a move of the asset with one wrong vendor. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`) |
 | [KE11](bugs/KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | assumption. Dispersed venues are fixed, except SO281. A healthy market gives the same input: two right vendors and a wrong one, or no move after the last trade. | `TestBoundsCoverDispersedVenues` (`internal/feed`), `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestKnownLastTradesMissALaterMove` (`internal/feed`) |
 | [KE12](bugs/KE12-early-round-looks-fresh.md) | A round that was certified early later looked fresh to the SDKs | assumption. A round that was certified early has the bytes of a timely one. | `TestEarlyRoundIsFreshForANewClientOnlyAtItsDate` (`client`) |
-| [KE13](bugs/KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | assumption. A wiped gateway waits by the members' clock, as an upstream reports it. All clocks that it sees can be wrong together. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`) |
 | [KE19](bugs/KE19-halt-of-14-days.md) | after a halt of 14 days, validators exit and gateways stop following | assumption. The gateway's expected failure is deleted. | `TestRunningGatewayDoesNotExtendAnExpiredChain` (`internal/gateway`) |
 | [KE22](bugs/KE22-healthy-coverage.md) | healthy pairs miss 99.9% priced | assumption. A book that is the only narrow one, or the only one with recent orders, is the same input as one wrong vendor. Missing prices that the books would allow are SO280. | `TestOnlyNarrowBookEqualsAWrongVendorInsideWideBooks`, `TestOnlyBookWithRecentOrdersEqualsAWrongVendorBesideFrozenOnes` (`internal/feed`) |
 | [KE23](bugs/KE23-start-without-history.md) | a start without history unprices quiet pairs | assumption. Books without an order since a first start are the same input as frozen ones, so the member abstains. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
@@ -92,7 +114,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP235](bugs/OP235-answer-before-queued-votes.md) | an override drops a round that only a paused member's sockets hold | assumption. After an accepted loss, a round stays in the chain only if a reachable validator, a gateway in `peer.gateways` or a restore supplies it. Otherwise it is `unknown`, and never gets another value. | `TestAcceptedLossOfTheNewestRoundMakesItAnOrphan` (`test/operations`) |
 | [SO61](bugs/SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | assumption. The onset is the same input as a freeze of the other vendors before a move, so that round is not firm. | `TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound` (`internal/feed`) |
 | [SO143](bugs/SO143-wrong-vendor-at-a-first-start.md) | a vendor that is wrong from a first start unprices quiet books | assumption. Two vendors that are frozen behind replicas, beside a right one, give the same input. | `TestVendorThatIsWrongFromTheStartEqualsFrozenReplicas` (`internal/feed`) |
-| [SO282](bugs/SO282-lying-third-widens-bounds.md) | A lying third beside a few abstentions leaves no usable bounds | assumption. The same reveals result if the faulty third joins up to 41 misled members at a frozen price, which must not be certified. | `TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers` (`chain`) |
+| [KN11](bugs/KN11-caller-chooses-a-round.md) | A contract's caller chooses among the recent rounds | assumption. A contract cannot know of a round that nobody has submitted. | None |
 
 ## Fixed
 
@@ -166,7 +188,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CL53](bugs/CL53-pending-check-is-lost.md) | A pending fork check was lost without an answer of the right endpoint | fixed | [the successor of EndpointOfTheEarlierBranchConfirmsNoPendingCheck](replaced-tests-go-sdk.md), [the successor of SaveWithAFullListKeepsTheChecksOfAnotherProcess](replaced-tests-go-sdk.md) (`client`); "an endpoint of the earlier branch ...", "a header does not become the newest ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
 | [CL54](bugs/CL54-running-client-ignores-fork-file.md) | A running client ignored the fork file of another process | fixed | `TestRunningClientTakesOverTheForkFileOfAnotherProcess` (`client`) |
 | [CL60](bugs/CL60-last-price-waits-for-hung-endpoint.md) | Beside a hung endpoint, TypeScript's `getLastPrice` took a timeout | fixed | "a stale last price needs no answer of a second endpoint" (`sdk/typescript/test/isolation.test.ts`) |
-| [CL70](bugs/CL70-proxy-hides-branch.md) | Behind a proxy, a read by round moved a client to the other branch | fixed in format 2. Each answer is proven against the checkpoint. | `TestOtherBranchServesNoRoundBeforeTheCheckpoint` (`client`), `TestOtherBranchServesNoRoundAfterTheCheckpoint` (`client`) |
 | [CL71](bugs/CL71-history-load-hides-branch.md) | History load made a validator omit `Oracle-Min-Round` | fixed. KE15 applies to a slow disk, and to a flood of urgent requests. | `TestSmallReadsOvertakeHistoryButNoUrgentStep` (`internal/api/httpserver`), `TestSmallRangesHaveTheirOwnPriority` (`internal/api`) |
 | [CL72](bugs/CL72-fork-error-printed-twice.md) | a command printed the fork error twice | fixed | `TestCommandsReportAForkOnce` (`internal/cli`) |
 | [CL90](bugs/CL90-hung-fork-check-stalls-command.md) | One endpoint's hung fork check stalled a command | fixed. A command has no check left after its read. | `TestAnotherEndpointSuppliesAWithheldProof` (`client`) |
@@ -175,7 +196,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CL102](bugs/CL102-unlisted-pair-is-unavailable.md) | After a gateway's restart, TypeScript reported an unlisted pair as `unavailable` | fixed | "the whole round proves an unlisted pair ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
 | [CL104](bugs/CL104-shared-checkpoint-forgets-branch.md) | With a shared checkpoint file, a clean restart forgot the engine's branch | fixed | [the successor of CloseKeepsACheckOfAHeaderThatANewerSharedCheckpointSupersedes](replaced-tests-go-sdk.md) (`client`) |
 | [CL105](bugs/CL105-concurrent-read-is-superseded.md) | Concurrent TypeScript reads returned the superseded round of a lagging gateway | fixed | "concurrent latest reads all wait ...", "getPairs asks ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
-| [CL106](bugs/CL106-idle-client-saves-no-checkpoint.md) | The checkpoint was not saved while no round arrived | fixed | `TestIdleClientSavesItsCheckpointWithinAMinute` (`client`) |
+| [CL106](bugs/CL106-idle-client-saves-no-checkpoint.md) | The checkpoint was not saved while no round arrived | fixed | `TestCheckpointIsSavedBeforeItsRoundIsReturned`, `TestIdleClientRepeatsAFailedWriteWithinAMinute` (`client`) |
 | [CL107](bugs/CL107-dashboard-keeps-abandoned-branch.md) | After the fork procedure, an open dashboard showed the abandoned branch's price | fixed | "the end of a fork discards ...", "a tab that was hidden ..." (`sdk/typescript/test/dashboard/health.test.ts`) |
 | [CL121](bugs/CL121-restarted-lagging-node-history.md) | A lagging gateway's past rounds were unreadable after its restart | fixed | [the successor of SyncingEndpointServesRoundsBeforeTheCheckpoint](replaced-tests-go-sdk.md) (`client`); "a syncing endpoint serves ..." (`sdk/typescript/test/hash-links.test.ts`) |
 | [CL122](bugs/CL122-dropped-handover-hides-the-alarm.md) | After a fork that dropped a handover, a subscription hung without the alarm | fixed | [the successor of BranchWithoutTheHandoverRaisesForkError](replaced-tests-go-sdk.md) (`client`); "a branch without the handover ..." (`sdk/typescript/test/hash-links.test.ts`) |
@@ -191,7 +212,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CL202](bugs/CL202-hash-links-outlive-their-anchor.md) | Hash links from a forged anchor stayed valid after the client had seen its keys retire | fixed | [the successor of HashLinksFromAStaleCheckpointEndWithItsCommittee](replaced-tests-go-sdk.md) (`client`); "hash links from a stale checkpoint end with its committee" (`sdk/typescript/test/hash-links.test.ts`) |
 | [CL203](bugs/CL203-fork-checks-skip-an-endpoint.md) | `CompleteForkChecks` skipped the endpoint that could prove a fork | fixed | [the successor of CompleteForkChecksAsksTheNextEndpointAfterAPrunedOne](replaced-tests-go-sdk.md) (`client`); "completeForkChecks asks the next endpoint ..." (`sdk/typescript/test/required-checks.test.ts`) |
 | [CL204](bugs/CL204-subscribe-after-skips-branch-checks.md) | `SubscribeAfter` delivered rounds of the other branch before the alarm | fixed | [the successor of SubscribeAfterDeliversNoOtherBranchBeforeTheCheckpoint](replaced-tests-go-sdk.md) (`client`) |
-| [CL205](bugs/CL205-http2-couples-history-and-latest.md) | Over HTTP/2, reads of history stopped reads of the latest price | fixed for the tested fault. At most 4 lists run at once; a link too slow for those can still time out. | `TestHistoryOnASaturatedLinkStopsNoLatestRead` (`client`) |
 | [CL206](bugs/CL206-sequential-checks-stall-history.md) | A faulty endpoint's postponed checks stalled history at an honest one | fixed. No check is postponed. | `TestPendingChecksOfEarlierReleasesAreIgnored` (`client`) |
 | [CL207](bugs/CL207-behind-answer-repeats-the-refresh.md) | Beside a hung endpoint, each read of history at a lagging one waited for a refresh | fixed | [the successor of EndpointBehindTheCheckpointServesHistoryBesideAHungOne](replaced-tests-go-sdk.md) (`client`); "an endpoint behind the checkpoint serves history ..." (`sdk/typescript/test/required-checks.test.ts`) |
 | [CL208](bugs/CL208-damaged-pending-check-blocks-history.md) | A damaged `committee_hash` in `FILE.pending` blocked reads of history | fixed | [the successor of DamagedPendingCheckBlocksOnlyTheOtherBranch](replaced-tests-go-sdk.md) (`client`); "a damaged pending check ..." (`sdk/typescript/test/required-checks.test.ts`) |
@@ -213,12 +233,11 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CL302](go-sdk-layers.md) | Clients and gateways ignore `Retry-After` | fixed | `TestRetryAfterSuspendsRequests` (`client`) |
 | [CL303](go-sdk-layers.md) | `oracle watch A B` does not start once B is delisted | fixed | `TestWatchCommand` (`internal/cli`) |
 | [CL304](api-of-format-2.md) | Slow reads fail as stale, and `/v1/pairs` is 503 during a committee change | fixed | `TestSlowFirstReadReturnsACurrentRound` (`client`), `TestPairListWaitsForThePendingCommittee` (`internal/api`) |
-| [CL310](review-history-proofs.md) | An uncertified rival base raises the fork alarm instead of a truncation | fixed, unless that base is a handover | `TestUncertifiedRivalBaseIsATruncation`, `TestSubscriptionResumesAfterAnUncertifiedRivalBase` (`client`) |
+| [CL310](review-history-proofs.md) | An uncertified rival base raises the fork alarm instead of a truncation | fixed. The case in which that base is a handover is open, as part of KN10 | `TestUncertifiedRivalBaseIsATruncation`, `TestSubscriptionResumesAfterAnUncertifiedRivalBase` (`client`) |
 | [CL311](review-history-proofs.md) | `Price.TotalWeight` is 0 in past and last prices | fixed | `TestPastPriceHasTheTotalWeightOfItsCommittee` (`client`) |
-| [CL312](review-history-proofs.md) | A gateway stores past rounds that retired keys have forged | fixed, for handovers of format 2 | `TestRetiredKeysCannotForgeAPastRoundOfACatchUp`, `TestForgedHandoverRaisesTheAlarmInsteadOfStallingACatchUp` (`internal/gateway`) |
 | [CL313](review-history-proofs.md) | A forged uncertified base stalls a gateway without an alarm | fixed | `TestForgedRestartCertificateRaisesTheAlarm` (`internal/gateway`) |
 | [CL400](review-compaction.md) | A quorum's forged header with an incarnation above its round could never be challenged by a relayer, and hid the fork from a node that had jumped to it | fixed | TestIncarnationAboveItsOwnRoundIsRefused (`relay/internal/contract`), TestNoCertificateProvesAHeaderWithAnIncarnationAboveItsRound (`chain`), "a round whose incarnation exceeds its number is unverifiable" (TypeScript) |
-| [CL500](bugs/CL500-oversized-json-is-buffered.md) | An endpoint could make the Go SDK buffer 8 MiB for any JSON answer | fixed | `TestDecodeStopsReadingAtTheFirstExcess` (`api/schema`) |
+| [CL500](bugs/CL500-oversized-json-is-buffered.md) | An endpoint could make the Go SDK buffer 8 MiB for any JSON answer (also RV6 and KN29) | fixed | `TestDecodeStopsReadingAtTheFirstExcess` (`api/schema`) |
 | [CL501](bugs/CL501-dropped-handover-in-typescript.md) | CL9 had returned: the TypeScript SDK took a restart that drops a verified handover for a truncation | fixed | "a restart that drops a verified handover is a fork, ..." (`sdk/typescript/test/restarts.test.ts`) |
 | [CL620](review-late-votes-and-checker.md#late-votes) | A round that became stale during the wait for late votes was returned by Go's `GetUpdate`, and served as fresh by `/v1/calldata` | fixed. No release had it | `TestWaitForLateVotesReturnsNoStaleUpdate` (`client`), `TestCalldataIsFlaggedIfItsRoundBecomesStaleDuringTheWaitForLateVotes` (`internal/api`) |
 | [CL621](review-late-votes-and-checker.md#late-votes) | At a short period, one endpoint that withheld the late votes made the latest update stale | fixed. No release had it | `TestWaitForLateVotesReturnsNoStaleUpdate` (`client`); "an endpoint that withholds the late votes ..." (`sdk/typescript/test/update.test.ts`) |
@@ -255,7 +274,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CO121](bugs/CO121-fast-clock-reports-no-prices.md) | a member with a fast clock reports no prices in timely rounds | fixed | `TestMemberWithAClockFarAheadReportsPricesInTimelyRounds` (`internal/protocol/scenarios/pacing`) |
 | [CO122](bugs/CO122-late-sample-after-restart.md) | the first round after a start is priced from samples that are periods late | fixed | `TestFirstRoundAfterAStartHasNoLateSample` (`internal/protocol/scenarios/pacing`) |
 | [CO123](bugs/CO123-unneeded-member-delays-rounds.md) | a slow member that no pair needs delays every round | fixed | `TestPairThatNeedsAStoppedMemberCausesNoWaitForOthers` (`internal/protocol/scenarios/inclusion`) |
-| [CO130](bugs/CO130-three-waits-miss-the-deadline.md) | three waits added up, and the round missed its deadline | fixed | `TestPairGraceAndCutoffMissNoDeadlineAtTheLargestSkew` (`internal/protocol/scenarios/inclusion`), `TestKnownPairGraceAndCutoffMissTheDeadlineAtTheLargestSkew` (`internal/protocol/scenarios/inclusion`) |
+| [CO130](bugs/CO130-three-waits-miss-the-deadline.md) | three waits added up, and the round missed its deadline | fixed while a quorum runs. Its expected failure has no quorum until after the deadline | `TestPairGraceAndCutoffMissNoDeadlineAtTheLargestSkew` (`internal/protocol/scenarios/inclusion`), `TestKnownPairGraceAndCutoffMissTheDeadlineAtTheLargestSkew` (`internal/protocol/scenarios/inclusion`) |
 | [CO131](bugs/CO131-corrected-clock-counts-as-fast.md) | a corrected clock counts as fast until the observer restarts | fixed | `TestCorrectedClocksDoNotCountAsFastWhileTheOwnClockStaysAhead` (`internal/protocol/scenarios/pacing`) |
 | [CO200](bugs/CO200-two-pauses-hide-a-late-sample.md) | after pauses in two consecutive rounds, a round was priced from a late sample | fixed | `TestPausesInConsecutiveRoundsCauseNoLateSample` (`internal/protocol/scenarios/pacing`) |
 | [CO220](bugs/CO220-own-clock-step-empties-a-report.md) | after a step of its own clock, a member reports no prices once | fixed | `TestStepOfTheOwnClockEmptiesNoReport` (`internal/protocol/scenarios/pacing`) |
@@ -315,10 +334,8 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [KE8](bugs/KE8-freeze-before-sample.md) | vendors that freeze just before a sample outvote a move | fixed. A third vendor with recent refuted errors is KE9. | `TestBooksThatHaveJustFrozenCoverAThreefoldFall`, `TestReversalsOfARightWideBookHideNoFallAfterAFreeze`, `TestWildOutlierInOnePairUnpricesBusyBooksOnlyUntilTheirNextOrders` (`internal/feed`) |
 | [KE10](bugs/KE10-transient-price.md) | two books freeze at a price between two polls | fixed | `TestBooksThatFrozeAtATransientPriceDoNotOutvoteABusyOne` (`internal/feed`) |
 | [KE14](bugs/KE14-forged-run-stays-served.md) | a stored run of forged rounds stayed served, and could not be repaired | fixed. Every read compares the header with its leaf. | `TestForgedRunBeforeADamagedRoundIsNotServed` (`internal/store`) |
-| [KE15](bugs/KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | fixed in format 2. An endpoint without a proof of descent serves no price. | `TestOtherBranchServesNoPriceWithoutItsProof` (`client`) |
 | [KE16](bugs/KE16-override-drops-a-round.md) | an override can drop a certified round | fixed. A round that no reachable node holds becomes `unknown`, and its holder keeps it as an orphan and rejoins. | `TestHolderOfDroppedRoundsTruncatesAndRejoins` (`internal/protocol/scenarios/recovery`) |
 | [KE17](bugs/KE17-unsynced-watermark.md) | gaps in durability after a power loss | fixed | `TestWritesOfTheWatermarkAreSynchronous` (`internal/store/wal`), `TestDamagedWatermarkDoesNotHideADamagedSlot` (`internal/store/wal`) |
-| [KE18](bugs/KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term, and forged rounds of it | fixed in format 2. Past rounds and bundles need a proof under unretired keys. | `TestRetiredKeysCannotForgeABundle` (`client`), `TestRetiredKeysCannotForgeHistoryOfTheirTerm` (`client`) |
 | [KP3](bugs/KP3-old-copy-of-the-log.md) | an old copy of the vote log looks intact | fixed. Every start is fenced, so old logs can truncate history and cannot give a round two values. | `TestSnapshotsOfAnyShareGiveOneValuePerRound`, `TestFixedSeeds` (`internal/protocol/scenarios/recovery`) |
 | [KP6](bugs/KP6-withheld-reveals-fail-leaders.md) | withheld reveals fail more than two honest leaders | fixed in the simulated attack, without a proof for every distribution of weights | `TestWithheldRevealsFailAtMostTwoHonestLeaders` (`internal/protocol/scenarios/load`, with `-long`) |
 | [KP8](bugs/KP8-needed-member-far-behind.md) | the chain stalls while the quorum needs a member that is far behind | fixed. A member far behind jumps, votes, and backfills. | `TestNeededMemberCatchesUp1500RoundsWithinAPeriod` (`internal/protocol/scenarios/sync`), `TestNeededMemberThatIsFarBehindVotesAndBackfills` (`internal/node`) |
@@ -408,7 +425,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP251](bugs/OP251-upgrade-with-a-rewritten-key-halts.md) | an upgrade that rewrites `key.json` halts while a member is silent | fixed. The times of `key.json` no longer matter. | `TestAQuorumMovesAfterACrashWhileTheOtherMemberIsDown`, `TestUpgradeWithAQuorumThatNeedsAValidatorFromACheckpoint` (`test/operations`) |
 | [OP300](logging.md) | A validator stopped voting, and ignored SIGTERM, when its log could not be written | fixed | `TestValidatorVotesAndExitsWhileItsLogCannotBeWritten` (`test`) |
 | [OP302](api-of-format-2.md) | `oracle members` ranks a member without any source as the best | fixed | `TestMemberWithoutSourcesRanksAsAbsent` (`internal/cli`) |
-| [OP304](costs-of-a-start.md) | A restart waited 2 s for absent members, which skipped rounds at short periods | fixed. The wait remains, and its rounds follow late, within their deadline | `TestPowerLossBesideAnAbsentMemberResumesWithTheFirstDueRound` (`internal/protocol/scenarios/recovery`), `TestPowerLossResumesWithABareQuorum` (`test`) |
 | OP303 | The documented backup omitted a `key.json` that is a symbolic link | fixed | `TestHomeBackupStartsAValidatorWithAPolicySeedsAndALinkedKey` (`test/operations`) |
 | [OP420](proposals-through-the-network.md) | Any handover made every other proposal stale | fixed | `TestChangesOfDifferentQuorumsTakeOneHandoverEach` (`internal/proposals`), `TestDelegatedListingFailoverAndKeyRemovalLoseNoRound` (`test/operations`) |
 | [OP421](proposals-through-the-network.md) | A removal could not be proposed or approved beside a pending listing | fixed | `TestRemovalIsApprovedBesideAPendingListing` (`internal/proposals`), `TestRemovalTakesTheSameHandoverAsEarlierListings` (`internal/proposals`) |
@@ -523,12 +539,10 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SO72](bugs/SO72-flickering-bid.md) | a wide book with a flickering bid unprices narrow ones | fixed | `TestFlickeringWideBookLeavesAPairPriced` (`internal/feed`) |
 | [SO74](bugs/SO74-rate-and-books-add-errors.md) | the errors of a frozen rate and of frozen books add up | fixed | `TestErrorsOfAFrozenRateAndFrozenBooksDoNotAddUp` (`internal/feed`) |
 | [SO76](bugs/SO76-stalled-entry.md) | one stalled entry makes the timestamps of a cache event times for good | fixed | `TestTimestampsOfACacheDoNotRenewAlternatingReplicas` (`internal/feed`) |
-| [SO77](bugs/SO77-noisy-vendor.md) | a vendor with noisy errors unprices books that have few orders | fixed | `TestNoisyVendorLeavesBooksWithFewOrdersPriced`, `TestTicksOfAWideBookMakeItNoNoisyVendor` (`internal/feed`) |
 | [SO78](bugs/SO78-frozen-book-after-outlier.md) | a frozen book that is first polled after an outlier outvotes a fall | fixed | `TestFrozenBookThatFollowsAnOutlierOutvotesNoFall` (`internal/feed`) |
 | [SO79](bugs/SO79-earlier-outlier-excuses-fall.md) | one earlier outlier of the right vendor lets halted books win | fixed | `TestEarlierOutlierOfTheRightVendorLetsNoHaltedBooksWin` (`internal/feed`) |
 | [SO80](bugs/SO80-small-errors-silence-a-vendor.md) | two small outliers silence the only live vendor | fixed | `TestSmallEarlierErrorsExemptNoLargeMove` (`internal/feed`) |
 | [SO81](bugs/SO81-halted-rate-hides-depeg.md) | a halted book of a rate without a price hides a depeg | fixed | `TestHaltedBookOfARateHidesNoDepeg` (`internal/feed`) |
-| [SO82](bugs/SO82-noisy-rate-vendor.md) | one noisy vendor of a rate unprices directly quoted pairs | fixed | `TestNoisyVendorOfARateLeavesDirectBooksPriced` (`internal/feed`) |
 | [SO84](bugs/SO84-new-url-revives-replicas.md) | a new URL lets frozen replicas win | fixed | `TestNewURLRevivesNoFrozenReplicas` (`internal/feed`) |
 | [SO85](bugs/SO85-flicker-in-a-drift.md) | a flickering wide book unprices narrow ones in a drifting market | fixed. A flicker of one side is no move. | `TestFlickeringWideBookLeavesAPairInATrendPriced` (`internal/feed`) |
 | [SO86](bugs/SO86-source-entry-drops-exclusion.md) | a policy entry for a source drops its vendor's exclusions | fixed | `TestSharedExclusionAppliesToEverySpellingOfItsVendor` (`internal/feed`) |
@@ -579,7 +593,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SO208](bugs/SO208-gap-of-a-wide-book.md) | a gap of a wide book unprices quiet books | fixed | `TestGapOfABookThatStaysWideLeavesQuietBooksPriced` (`internal/feed`) |
 | [SO209](bugs/SO209-overdue-book-unprices-busy-books.md) | one overdue book unprices busy books that overlap it | fixed | `TestOverdueBookLeavesBusyBooksPriced` (`internal/feed`) |
 | [SO210](bugs/SO210-move-between-polls-beside-a-wrong-vendor.md) | a move between polls beside one wrong vendor disables the bound | fixed | `TestMoveBetweenPollsBesideAWrongVendorIsNoDispersion` (`internal/feed`) |
-| [SO211](bugs/SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | fixed | `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks` (`internal/feed`) |
 | [SO212](bugs/SO212-wrong-rate-restores-dispersion.md) | a wrong vendor of a rate makes right quotes count as dispersed | fixed | `TestQuotesWithoutARateCauseNoDispersion` (`internal/feed`) |
 | [SO230](bugs/SO230-narrow-wrong-rate-causes-dispersion.md) | a narrow wrong book of a rate disables the bound | fixed | `TestNarrowWrongRateCausesNoDispersion` (`internal/feed`) |
 | [SO231](bugs/SO231-cancellation-renews-a-locked-book.md) | a canceled bid renews a locked book | fixed | `TestCancellationRenewsNoLockedBook` (`internal/feed`) |
@@ -604,7 +617,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SO270](bugs/SO270-outdated-spread-supersedes-healthy-books.md) | an outdated spread supersedes healthy books | fixed | `TestOutdatedSpreadSupersedesNoHealthyBooks` (`internal/feed`) |
 | [SO271](bugs/SO271-overlapping-wide-book-hides-a-fall.md) | an earlier wide book still hides a fall | fixed. A fall of the ask widens the frozen books. | `TestOverlappingWideBookHidesNoFall` (`internal/feed`) |
 | [SO273](bugs/SO273-negative-sizes-prove-an-error.md) | negative sizes make an error a proven order | fixed | `TestNegativeSizesProveNoOrder` (`internal/feed`) |
-| [SO281](bugs/SO281-same-dispersed-vendors.md) | Dispersed venues gave a firm price 62 bps off | fixed | `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice` (`internal/feed`) |
 | [SO300](cached-polls-and-slow-saves.md) | Polls ignored the `Age` header, and a certified price was 462 bps off | fixed | `TestCachedResponsesSetNoLatePrice` (`internal/feed`) |
 | [SO301](cached-polls-and-slow-saves.md) | `quotes.bin` was never saved while rounds took over 3/4 of the period | fixed | `TestHistoryIsSavedWhileRoundsLeaveNoPause` (`internal/feed`) |
 | [SO302](interval-fusion.md) | A crash with wide spreads has no price | fixed. Every round has bounds. | `TestCrashWithWideSpreadsHasBoundsInEveryRound` (`internal/feed`) |
@@ -658,9 +670,9 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CL611, KN14](bugs/CL611-crash-hides-truncation.md) | A crash of a Go client hid a truncation | fixed | `TestRandomCrashesAndTruncationsHideNoDroppedRound` (`client`) |
 | [CL608, CL603](bugs/CL608-shared-file-loses-dropped-rounds.md) | A shared checkpoint file shrank a truncation, or reverted its acknowledgement | fixed | `TestRandomCrashesAndTruncationsHideNoDroppedRound`, `TestAcknowledgementOfAnotherProcessResumesARunningClient` (`client`) |
 | [CL600, CL606, PU10, US608, US609](bugs/CL600-range-ends-silently.md) | A range ended early without an error | fixed | `client/range_end_test.go`, `sdk/typescript/test/series.test.ts` |
-| [HI603](bugs/HI603-average-changes-after-crash.md) | An average and a complete candle changed when a base's certificate arrived | fixed | `TestRoundsThatARestartMayHaveDroppedAreUnknown` (`internal/api`) |
+| [HI603](bugs/HI603-average-changes-after-crash.md) | An average and a complete candle changed when a base's certificate arrived | fixed only in that the answers which can change now say that they are provisional: the average has `provisional`, and the candle is not `complete`. They still change | `TestRoundsThatARestartMayHaveDroppedAreUnknown` (`internal/api`) |
 | [CL604, CL607](bugs/CL604-audit-accepts-dropped-round.md) | An audit accepted a dropped round, and refused an orphan after a handover | fixed | `TestAuditRefusesADroppedRoundAndAcceptsAnOrphanAfterAHandover` (`client`) |
-| [CL605, HI602b, CL609, US603, CL610, CL614, CL615, CL616, HI608](bugs/CL605-interfaces-disagree-around-a-restart.md) | The interfaces disagreed, or failed without need | fixed | `TestSDKsAgreeWithTheAPIOnRandomQuestions` (`client`), and those in its file |
+| [CL605, HI602b, CL609, US603, CL610, CL614, CL615, CL616, HI608](bugs/CL605-interfaces-disagree-around-a-restart.md) | The interfaces disagreed, or failed without need (also DA601) | fixed | `TestSDKsAgreeWithTheAPIOnRandomQuestions` (`client`), and those in its file |
 | [US602, US601](bugs/US602-upgrade-breaks-consumers.md) | The upgrade from 0.2.2 blocked a resumed subscription, and broke the old program's checkpoint | fixed | `client/format1_test.go`, `sdk/typescript/test/upgrade.test.ts` |
 | [CL613](bugs/CL613-sdks-judge-forks-differently.md) | The two SDKs judged forks by separate code | fixed | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`) |
 | [KN9](bugs/KN9-unproven-checkpoint-is-discarded.md) | A write discarded another process's checkpoint of the other branch | fixed | `TestSaveKeepsTheUnprovenCheckpointOfAnotherProcess` (`client`) |
@@ -728,3 +740,5 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [EV752](bugs/EV752-one-refused-read-voids-prices.md) | One refused read made the relayer void all stored results | fixed | `TestBriefFailureOfHistoryVoidsNoResult` (`relay/internal/relayer`) |
 | [EV753](bugs/EV753-refused-log-query-stops-prices.md) | A `Retry-After` for `eth_getLogs` stopped all updates | fixed | `TestLimitsOfEventQueriesStopNeitherPricesNorTheSearch` (`relay/internal/relayer`) |
 | [EV754](bugs/EV754-log-search-never-reaches-head.md) | The search for events fell behind at 10 blocks per query | fixed | `TestLimitsOfEventQueriesStopNeitherPricesNorTheSearch` (`relay/internal/relayer`) |
+| [KE20](bugs/KE20-resource-exhaustion-and-hidden-rounds.md) | One address could take all API connections or subscribers, and one endpoint could hide new rounds | fixed. The remainders are KE20b and KN22 | `TestOneAddressCannotTakeAllConnectionsOrSubscribers` (`internal/api`), `TestLatestReadAsksOtherEndpointsForAnOverdueRound` (`client`) |
+| [OP601](bugs/OP601-restored-validator-does-not-vote.md) | A restored validator whose checkpoint was an orphan did not vote | fixed | `TestNeededValidatorVotesBelowItsDroppedCheckpoint`, `TestRestoreFollowsARestartThatHasDroppedTheCheckpoint` (`internal/node`) |

@@ -165,3 +165,19 @@ A verdict rests on the diff unless it names a mutant or a run. *Undeclared* mean
 | "a short page ..."; `TestCopyWithoutFileTimesInheritsNoDeclaration` | Narrower inputs. The second one's old case is an expected failure |
 | The simulator's `getExpectedPrices` | Stricter, but it repeats the product's decay rule, and cannot detect a flaw in it |
 | The feed's restored coverage floors | Most are expected failures, and enforce no floor |
+
+## Weak tests of 0.3.0 that remain
+
+Two reviews of 0.3.0 (by models) listed these from reading. They are gaps of the tests, and no bugs of the product. None is closed as a whole.
+
+| ID | Weakness | Repair to try |
+|---|---|---|
+| RV17 | `TestAcceptedLossOfTheNewestRoundMakesItAnOrphan` succeeds six `TestOverrideIsRefused...` tests, and injects none of their hung writes or old releases. `TestSlowEntriesAndPacketLossMissNoDeadline` runs one round of one seed | Add those faults, and more rounds and seeds |
+| RV18 | `TestAmbiguousInputsSetNoWrongPrice` and `TestAmbiguousInputsLeaveAHealthyPairPriced` hold expected failures, which assert the opposite of their names. CL305 has only an upper bound, so its fix would go unnoticed | Separate and rename those cases, and give CL305 an expected failure |
+| KN31 | The tests of a power loss and of a rolling restart skipped a round in 6 of 8 loaded runs, and now run only on idle cores. Tests of lost logs use a skew of 1 or 2 s, which once hid a halt | Run both under load, with the default skew |
+| KN32 | The fence weakened about ten tests of crashes, which required the interrupted round. The stalled write of the log was only simulated, which the fix of RV16 has changed | Fix KN24, and restore those assertions |
+| KN33 | At short periods the checker allows 5 s instead of one period, excuses 17 s around restarts, and sets no deadline below 1 s under attack. The pacer's tests moved from 1 s to 5 s. No seed combines a third's rollback with clock steps, Byzantine members or a handover | Keep the old limits as expected failures, and extend the generator |
+| KN34 | Limits were relaxed after runs: results that are not firm from 0.1% to 10%, from 1% to 2.5% and from 4% to 33%, missed liquidations from 0 to 200, and two floors of `TestNetworkAccuracy`. The feed's safety model is weaker, and the lab's `inclusion` and the check's `deadline` excuse more | Keep the old limits as expected failures |
+| KN35 | These failed outside CI at 0.3.0: `market-frozen-vendors`, `upgrade-freeze-hour`, the check's `coverage`, `warm-up` and `cold-start`, `TestNetworkAccuracy` on seeds 880001 and 880003, and most bounds of `production-*` | Fix SO282 and KN25, and run small versions in CI |
+| KN36 | Several [open bugs](bugs.md#open-in-whole-or-in-part) have no expected failure, among them CO300, CO314, CO316 and KP21's failed leader. CO312, CO313 and KN10 now have one. Neither the lab nor `oracle-check` can judge a quorum's rollback | Add them |
+| KN37 | `TestWithheldNotarizationsCannotHaltTheChainAfterAnHonestPreviousLeader` passes without its fix, and `TestSelectiveTicksSkipNoRoundAtShortPeriods` omits a failing attack. Inclusion is unchecked with packet loss, and the check's `memory` and `counting` are lax | Tighten each, and check it with a mutant |

@@ -1,6 +1,6 @@
 # CL120: A subscription accepted a retired committee's certificate alone
 
-- **State:** fixed beside an honest endpoint. The rest is an assumption: if no endpoint shows the retirement, the answers are those of a network that halted before it.
+- **State:** partly fixed. The client waits for other endpoints for only 0.5% of the checkpoint's age, from 500 ms, so a slower honest endpoint comes too late. Without any honest endpoint, it is an assumption. [The review](../review-history-proofs.md) calls that wait a trade-off. Waiting for a whole timeout was not tried.
 - **Found by:** a tester of the clients (a model)
 - **Test:** `TestRetiredKeysCannotForgeTheLatestPriceBesideAnHonestEndpoint`, `TestStaleCheckpointHidesNoRetirement`, `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`); `sdk/typescript/test/retired-keys.test.ts`
 

@@ -1,6 +1,6 @@
 # CL205: Over HTTP/2, reads of history stopped reads of the latest price
 
-- **State:** fixed for the tested fault. A link that is too slow for four lists and the latest round together can still time out.
+- **State:** partly fixed. At most 4 lists run at once, and on a link that is too slow for those, a latest read can still time out.
 - **Found by:** a tester of the clients (a model)
 - **Test:** `TestHistoryOnASaturatedLinkStopsNoLatestRead`, `TestHungHistoryLeavesAConnectionForTheLatestRound` (`client`); `sdk/typescript/test/transport.test.ts`
 

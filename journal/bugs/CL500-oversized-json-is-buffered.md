@@ -29,3 +29,5 @@ A false committee document with many plausible members is read up to 8 MiB, beca
 
 `TestOversizedAndRedirectedAnswersAreRefused` sent the byte 1 endlessly, which is now refused as malformed before any size limit, so it sends spaces to the JSON route.
 `TestAverageRetainsNoPaddingOfItsPages` padded 40 pages with 1 MiB each, which is now refused, so it pads 160 pages with 256 KiB each, under the same bound.
+
+RV6 and KN29 are the intermittent failure that this bug caused.

@@ -13,3 +13,5 @@
 | CL615 | `oracle watch` called an unknown round `skipped` | It relied on the incarnation. An omitted parent is now unknown | `TestWatchCallsAnUncertifiedHandoverUnknown` (`internal/cli`) |
 | CL616 | A pair that never had a price was `pruned` | The failure of a shortcut ended the search | `TestLastPriceOfAPairThatNeverHadOneNeedsNoHistory` |
 | HI608 | Honest endpoints were refused after a handover | Only a stale checkpoint advanced after `ErrRetired`. Now any does | `TestPastRoundAfterAnUnconfirmedCheckpointSurvivesAHandover` |
+
+DA601 is CL609 in the dashboard, which showed the last round before a restart where the API answered `unknown`. By reading, both now use that round for one period. It was not repeated in a browser.

@@ -1,6 +1,6 @@
 # CL70: Behind a proxy, a read by round moved a client to the other branch
 
-- **State:** fixed, from the first round of format 2 on.
+- **State:** partly fixed. In format 2, each answer is proven against the checkpoint. Format 1 has no such proof.
 - **Found by:** an independent tester (a model)
 - **Test:** `TestOtherBranchServesNoRoundBeforeTheCheckpoint`, `TestOtherBranchServesNoRoundAfterTheCheckpoint` (`client`); `sdk/typescript/test/forks.test.ts`
 

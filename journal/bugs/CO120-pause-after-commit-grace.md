@@ -1,6 +1,6 @@
 # CO120: after a wait for a commit, a pause before the reveals unprices every pair
 
-- **State:** assumption. If most pairs need members that are paused before their reveals, the round is `no_price` once its waits have used half a period less 4T.
+- **State:** partly fixed. If most pairs need members that are paused before their reveals, the round is `no_price` once its waits have used half a period less 4T.
 - **Found by:** an independent tester (a model)
 - **Test:** `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/protocol/scenarios/inclusion`)
 

@@ -1,6 +1,6 @@
 # HI603: an average and a complete candle changed when a base's certificate arrived
 
-- **State:** fixed
+- **State:** fixed only in that the answers which can change now say that they are provisional. They still change
 - **Found by:** an independent tester (a model), on the released programs
 - **Test:** `TestRoundsThatARestartMayHaveDroppedAreUnknown` (`internal/api`)
 

@@ -1,6 +1,6 @@
 # KE12: A round that was certified early later looked fresh to the SDKs
 
-- **State:** fixed for a reader or node that sees the round early. The rest is an assumption: the bytes equal those of a round that was certified on time.
+- **State:** assumption. It is fixed for a reader or node that sees the round early. The rest is an assumption: the bytes equal those of a round that was certified on time.
 - **Found by:** an earlier review (a model)
 - **Test:** `TestRoundThatWasVerifiedEarlyIsStaleAtItsSampleTime`, `TestEarlyRoundIsFreshForANewClientOnlyAtItsDate` (`client`); "a round that was verified an hour early ..." (`sdk/typescript/test/freshness.test.ts`)
 

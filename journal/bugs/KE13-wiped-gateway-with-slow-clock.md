@@ -1,6 +1,6 @@
 # KE13: a wiped gateway with a slow clock served an older round as fresh
 
-- **State:** fixed, with one assumption: an upstream that lags does not also misreport the members' clock to a gateway whose own clock is slow
+- **State:** partly fixed. It remains if every upstream lags and misreports the members' clock. The deleted wait of 30 s after each start closed that case. So it is a choice for availability, and no assumption.
 - **Found by:** an earlier review (a model)
 - **Test:** `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale`, `TestWipedGatewayServesALaggingUpstreamAsStale`, `TestStartedGatewayIsFreshFromTheNextRound` (`internal/gateway`)
 

@@ -1,6 +1,6 @@
 # KE15: Both SDKs could miss or forget a fork alarm
 
-- **State:** fixed, from the first round of format 2 on. A fork after the checkpoint stays invisible until the client sees both branches.
+- **State:** partly fixed. In format 2, an endpoint without a proof of descent serves no price. In format 1, the SDKs can still miss a fork.
 - **Found by:** an earlier review (a model)
 - **Test:** `TestOtherBranchServesNoPriceWithoutItsProof`, `TestAttachedProofExposesABranchWhoseHistoryFails`, `TestSlowProofPrecedesTheAnswer`, `TestForkIsSavedIfNoFileCanBeCreated` (`client`); `sdk/typescript/test/forks.test.ts`
 
@@ -22,3 +22,5 @@
 ## With history proofs
 
 The text above describes 9cdf2d5. The checkpoint advances only with a proof of descent. An endpoint that lies about it, refuses it or lacks it serves no price. See [the Go SDK on history proofs](../go-sdk-layers.md).
+
+In format 2 too, a fork after the checkpoint stays invisible until the client sees both branches.

@@ -1,6 +1,6 @@
 # KE18: Retired keys answered reads by time beyond their term, and forged rounds of it
 
-- **State:** fixed, from the first round of format 2 on. An auditor or client whose root precedes the retirement depends on the assumption of [CL120](CL120-stale-checkpoint-hides-a-retirement.md).
+- **State:** partly fixed. In format 2, past rounds and bundles need a proof under unretired keys. In format 1, an offline audit accepts retired keys.
 - **Found by:** an earlier review (a model)
 - **Test:** `TestRetiredKeysCannotForgeABundle`, `TestRetiredKeysCannotForgeHistoryOfTheirTerm`, `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm` (`client`); `sdk/typescript/test/retired-keys.test.ts`
 
@@ -22,3 +22,5 @@ An endpoint with a damaged round in between, or without a round of the current t
 ## With history proofs
 
 The text above describes 9cdf2d5. A past round needs a proof under the checkpoint. A bundle carries one under a later header, and needs another from an endpoint once that header's committee has retired. See [the Go SDK on history proofs](../go-sdk-layers.md).
+
+An auditor or client whose root precedes the retirement also depends on [CL120](CL120-stale-checkpoint-hides-a-retirement.md).

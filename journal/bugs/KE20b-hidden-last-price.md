@@ -1,6 +1,6 @@
 # KE20b: one endpoint could hide a newer last price that is stale
 
-- **State:** fixed
+- **State:** partly fixed. Endpoints that all hide newer rounds look like a slow round, and reads of history still share one queue at a validator.
 - **Found by:** a reviewer of the clients and nodes (a model)
 - **Test:** `TestEndpointCannotHideANewerStaleLastPrice`, `TestEndpointCannotHideThePriceOfALaterListing`, `TestDenialDoesNotConfirmACachedLastPrice`, `TestProofOfALastPriceIsNotDownloadedAgain` (`client`); `sdk/typescript/test/last-price.test.ts`
 

@@ -1,6 +1,6 @@
 # KE25: smaller status errors
 
-- **State:** fixed for delistings in format 2. For one in format 1, a snapshot says "not listed", which is true, until its client has loaded the old committees.
+- **State:** partly fixed. It is fixed for delistings in format 2. For one in format 1, a snapshot says "not listed", which is true, until its client has loaded the old committees.
 - **Found by:** reviewers of the clients and nodes (models)
 - **Test:** `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestDelistingsNeedNoListOfPairs`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`, `TestFirstSnapshotKnowsTheDelistingsBeforeTheCheckpoint` (`client`), "a first whole round knows ..." (`sdk/typescript/test/delistings.test.ts`), `TestReadOfALostCommitteeStartsTheRepairOfItsHandover`, `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`)
 

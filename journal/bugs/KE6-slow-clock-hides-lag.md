@@ -1,6 +1,6 @@
 # KE6: a slow clock hides the lag of two streams
 
-- **State:** assumption, checked by an independent model-made [review](../review-bounds-and-restarts.md). A healthy market gives the same input: two timely vendors, a right clock, and one wrong vendor.
+- **State:** open. It was listed as an assumption, because two timely vendors, a right clock and one wrong vendor give the same quotes. But the node also has the members' clock readings. Dating quotes by their weighted median [was not built](../sound-price-rules.md#not-fixed), and would not help if most of the weight is slow.
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestAmbiguousInputsSetNoWrongPrice`
 

@@ -1,6 +1,6 @@
 # KE7: a depeg multiplies a quote by the wrong rate
 
-- **State:** assumption. The last vendor of a rate is fixed, and the known seed of two frozen rates passes. Busy books that follow two frozen rates remain two wrong vendors. The account below precedes [the sound price rules](../sound-price-rules.md).
+- **State:** partly fixed. The last vendor of a rate is fixed, and the known seed of two frozen rates passes. Busy books that follow two frozen rates still outvote the right vendor. That was listed as an assumption, but the equal run has a wrong vendor too, so wide bounds would be right in both. The account below precedes [the sound price rules](../sound-price-rules.md).
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice`
 

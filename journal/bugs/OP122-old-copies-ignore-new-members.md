@@ -1,6 +1,6 @@
 # OP122: old copies did not wait for members that joined later
 
-- **State:** assumption. If a third of the weight is rolled back across a completed handover, a running validator in the committee or the saved addresses of the old disks must know of it. A member that joined later does not suffice ([review](../review-bounds-and-restarts.md)). Otherwise the run equals a power failure before the handover, and both committees publish.
+- **State:** assumption. If a third of the weight is rolled back across a handover, a node that knows of it must be reachable during the [discovery](../discovery.md), which now also finds members that joined later. Otherwise the run equals a power failure before the handover, and both committees publish.
 - **Found by:** an independent tester (a model)
 - **Test:** `TestForkRaisesTheAlarmAndIsResolved`, `TestSnapshotsOfAllHomesLoseNoRoundOfTheGateway` (`test/operations`)
 

@@ -1,6 +1,6 @@
 # OP235: an override drops a round that only a paused member's sockets hold
 
-- **State:** assumption. After an accepted loss, a round stays in the chain only if a responding member or a restore supplies it. Otherwise it is `unknown`, and never gets another value.
+- **State:** assumption. After an accepted loss, a round stays in the chain only if a reachable validator, a gateway in `peer.gateways` or a restore supplies it. Otherwise it is `unknown`, and never gets another value.
 - **Found by:** an independent tester (a model)
 - **Test:** `TestAcceptedLossOfTheNewestRoundMakesItAnOrphan` (`test/operations`)
 

@@ -6,7 +6,7 @@
 
 **Symptom.** The relayer sent nothing on an idle chain (`public/revert_code_is_not_recognized`).
 
-**Cause.** go-ethereum's helper requires that code, so `FutureRound` was not seen.
+**Cause.** go-ethereum's function requires that code, so `FutureRound` was not seen.
 
 **Fix.** Hex data counts with any code, also after `Reverted `. A revert without data is also simulated at the pending block.
 

@@ -9,3 +9,5 @@
 **Cause.** Not traced. The run has not been repeated since reveals are coded.
 
 **Why it has no test.** The symptom is a latency on real links. Without a traced cause, there is no count of requests or bytes that a deterministic test could bound.
+
+In the same runs, 4,000 pairs at 1 s had a median price age of 1.8 to 1.9 s without any fault (SC4). That is [CO316](../cpu-per-round.md).

@@ -1,6 +1,6 @@
 # SO211: frozen replicas outvote a quiet book after a start without history
 
-- **State:** [fixed](../wrong-firm-prices.md#replicas-at-a-first-start-so211). Two frozen vendors beside a right one set a firm price 20% off.
+- **State:** partly fixed. Two vendors that are frozen behind 9 or more replicas each still set a firm price after a start without history. [Fewer replicas no longer do](../wrong-firm-prices.md#replicas-at-a-first-start-so211). The fix to try is that no count of books outvotes an initial contradiction.
 - **Found by:** an independent tester (a model)
 - **Test:** `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks`
 

@@ -1,6 +1,6 @@
 # SO281: five dispersed venues on one side of the market gave a firm price
 
-- **State:** fixed. While venues are dispersed, books that are over 6 bps apart give no firm price.
+- **State:** partly fixed. While venues are dispersed, narrow books that all overlap on one side of the market still give a firm price. Books that are over 6 bps apart give none. The fix to try is to keep only pegged pairs firm during a dispersion.
 - **Found by:** the evaluation of interval fusion
 - **Test:** `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestFastClockHidesNoDispersion`, `TestAgreeingBooksStayFirmBesideDispersedPairs`, `TestNetworkAccuracy`
 

@@ -1,6 +1,6 @@
 # SO282: a lying third beside a few abstentions leaves no usable bounds
 
-- **State:** assumption. The same reveals result if the faulty third joins up to 41 misled members at a frozen price, which must not be certified. See [the equal inputs](../source-limits.md#equal-inputs).
+- **State:** open. A report that neither estimates nor objects needs a new signed format. Omitting the reach to a quorum's estimates beside a quorum of narrow bounds was not tried. [One variant](../sound-price-rules.md#not-fixed) was measured and not merged. [The equal inputs](../source-limits.md#equal-inputs) show why the present reveals allow no narrower bounds in the worst case.
 - **Found by:** the lab, on real processes
 - **Test:** `TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers`
 

@@ -1,6 +1,6 @@
 # SO77: a vendor with noisy errors unprices books that have few orders
 
-- **State:** fixed
+- **State:** open. It has returned with the sound price rules, and its test is now an expected failure of SO83: 227 reports are not firm instead of at most 2. The account below precedes [those rules](../sound-price-rules.md).
 - **Found by:** an independent tester (a model)
 - **Test:** `TestNoisyVendorLeavesBooksWithFewOrdersPriced`, `TestTicksOfAWideBookMakeItNoNoisyVendor` (`internal/feed`)
 
