@@ -155,6 +155,7 @@ Each file records one design decision: the problem, every option with its number
 - [Review of the led views and of derived committees](review-views-and-proposals.md)
 - [Review of the vote routing and of the announced sets](review-votes.md)
 - [Review of the packed reveals](review-packed-reveals.md)
+- [Review of the tests that changed after 0.3.0](review-tests-after-0.3.0.md)
 
 ## Tests that were replaced or loosened
 
