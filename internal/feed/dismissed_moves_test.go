@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed/stream"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // newFrozenQuietVendor has an order for X at 100 every 20 s until ambiguousFaultAt.
@@ -140,31 +142,49 @@ func TestStoppedVendorDisputesNoGapForOverAMinute(t *testing.T) {
 	}
 }
 
-// SO605. Two quiet books freeze at 100, and the market falls while the third stream is not observed. That stream sends no snapshot.
+// sampleAfterGap has two quiet books freeze at 100, and the market fall while the third stream is not observed.
+// That stream sends no snapshot.
+func sampleAfterGap(t *testing.T, startGap func(s *scriptedTest)) (price chain.Price) {
+	synctest.Test(t, func(t *testing.T) {
+		right := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+			if elapsed > ambiguousFaultAt {
+				return bookMap{"USDT-USD": newStreamQuote(1, elapsed)}
+			}
+			return bookMap{"X-USD": newStreamQuote(100, elapsed)}
+		}}
+		s := startScriptedTest(t, newFrozenQuietVendor(), newFrozenQuietVendor(), right)
+		requirePrice(t, 100, s.sampleUntil(ambiguousFaultAt))
+		startGap(s)
+		price = s.sampleUntil(ambiguousFaultAt + gapPeriod)
+	})
+	return price
+}
+
+func newReconnection(gap time.Duration) func(s *scriptedTest) {
+	return func(s *scriptedTest) {
+		s.feed.sources[2].table.HandleWithdrawal("X-USD", stream.ReasonDisconnected)
+		time.Sleep(gap)
+		s.feed.sources[2].table.HandleConnection(time.Now())
+	}
+}
+
+// SO605.
 func TestFrozenBooksSetNoPriceAfterAGapInTheRightStream(t *testing.T) {
 	for name, startGap := range map[string]func(s *scriptedTest){
 		"graceful restart": func(s *scriptedTest) { s.restartAfter(10 * time.Second) },
-		"reconnection": func(s *scriptedTest) {
-			s.feed.sources[2].table.HandleWithdrawal("X-USD", stream.ReasonDisconnected)
-			time.Sleep(4 * time.Second)
-			s.feed.sources[2].table.HandleConnection(time.Now())
-		},
+		"reconnection":     newReconnection(4 * time.Second),
 	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				right := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
-					if elapsed > ambiguousFaultAt {
-						return bookMap{"USDT-USD": newStreamQuote(1, elapsed)}
-					}
-					return bookMap{"X-USD": newStreamQuote(100, elapsed)}
-				}}
-				s := startScriptedTest(t, newFrozenQuietVendor(), newFrozenQuietVendor(), right)
-				requirePrice(t, 100, s.sampleUntil(ambiguousFaultAt))
-				startGap(s)
-				requirePrice(t, 0, s.sampleUntil(ambiguousFaultAt+gapPeriod))
-			})
-		})
+		t.Run(name, func(t *testing.T) { requirePrice(t, 0, sampleAfterGap(t, startGap)) })
 	}
+}
+
+func TestKnownFrozenBooksSetAPriceAfterAShortGapInTheRightStream(t *testing.T) {
+	var violation error
+	if price := sampleAfterGap(t, newReconnection(time.Second)); price != chain.NoPrice {
+		requirePrice(t, 100, price)
+		violation = fmt.Errorf("the frozen price %s is firm", price)
+	}
+	knownbug.ExpectFailure(t, "SO605", violation)
 }
 
 // SO609. All vendors freeze the same 12 of 13 busy pairs.
