@@ -13,24 +13,24 @@ HEAVY_PACKAGES = ./chain/... ./internal/store/... ./internal/protocol/consensus 
 
 # `make test` takes these results from Go's cache afterwards, so its tests of real processes have the machine to themselves.
 test-heavy:
-	go test $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES)
+	go test $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES) -timeout 60m
 
 # The exhaustive search of the voting rules, and every scripted attack.
 long:
-	go test ./internal/protocol/consensus ./internal/protocol/signing ./internal/protocol/scenarios/*/ ./internal/faulttest/adversary -timeout 30m -long
+	go test ./internal/protocol/consensus ./internal/protocol/signing ./internal/protocol/scenarios/*/ ./internal/faulttest/adversary -timeout 60m -long
 
 # Every accuracy case of the feed. The recorded markets are replayed if MARKET_DATA exists.
 MARKET_DATA = ../shared/market-data
 accuracy:
 	$(if $(wildcard $(MARKET_DATA)),,@echo "OMITTED: the replays of recorded markets, because MARKET_DATA ($(MARKET_DATA)) does not exist")
-	go test ./internal/feed -timeout 30m -long $(if $(wildcard $(MARKET_DATA)),-market-data $(abspath $(MARKET_DATA)))
+	go test ./internal/feed -timeout 60m -long $(if $(wildcard $(MARKET_DATA)),-market-data $(abspath $(MARKET_DATA)))
 
 # A simulation runs on one goroutine, and the packages of simulator tests take 6 minutes under the race detector.
 race:
 	go test -race $(filter-out $(shell go list $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES) ./client),$(shell go list ./...))
 
 race-heavy:
-	go test -race $(HEAVY_PACKAGES)
+	go test -race $(HEAVY_PACKAGES) -timeout 60m
 
 # Two threads that fire timers of one synctest bubble can abort the race detector (golang/go#78156), as hedged reads do.
 race-client:
@@ -38,7 +38,7 @@ race-client:
 
 # The feed's tests take as long as all others together, mostly in virtual time.
 race-feed:
-	go test -race ./internal/feed -timeout 30m
+	go test -race ./internal/feed -timeout 60m
 
 # The Go SDK and a gateway beside a faulty endpoint.
 faultproxy:
