@@ -29,3 +29,16 @@ The first two looked like noise, and were not. Raising the limit or repeating th
 The critical path is the group at idle priority: the mutants take 17 minutes, and the feed's race tests 18.
 
 On one thread, the race detector still reports unordered accesses, but sees fewer interleavings. Other packages with bubbles keep several threads, and can still abort.
+
+## Without the limit of 25 minutes
+
+That limit made tests with real timeouts run beside the mutants and the feed's race tests. CI now runs those jobs first and alone, and then the tests of real time, at most 12 packages at once.
+One run of the new order, with the repetition of all changed tests on half of its cores, showed these failures:
+
+| Failure | Cause | Change |
+|---|---|---|
+| The race tests of `adversary` exceeded Go's default of 10 minutes | The first stage shares its cores | The packages of that stage get 60 minutes |
+| `TestSlowestAttackIsStoredAndReplays` made fewer than its 200 runs | The command stops after a minute by default, which the race detector can exceed | The test passes `--duration 1h` |
+| `TestHungUpstreamIsNotAskedForEveryBatchOfTranscripts` counted 8 requests | A batch that takes over a second is hedged, as designed | It counts only the requests that precede those to the other upstream. Its limit is unchanged, and it fails without the ranking. Nobody else has reviewed that change |
+
+Earlier runs of single targets found two tests that [the discovery's wait](replaced-tests-discovery.md) had outdated.

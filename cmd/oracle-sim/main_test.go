@@ -25,7 +25,7 @@ func runCommand(t *testing.T, commandLine string) (string, error) {
 func TestCommandsPrintTheirResults(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"run --seeds 5 --members 4": "5 seeds in",
-		"search --runs 3 --members 4 --workers 1 --seed 1 --output " + t.TempDir(): "3 runs in",
+		"search --runs 3 --duration 1h --members 4 --workers 1 --seed 1 --output " + t.TempDir(): "3 runs in",
 		"trace 1 --members 4": "publishes round",
 		"bench --members 7 --pairs 2 --rounds 2 --runs 2 --byzantine 1 --crashed 1 --paused 1": "price age, ms",
 	} {
@@ -57,7 +57,7 @@ func TestBadArgumentsAreNamed(t *testing.T) {
 func TestSlowestAttackIsStoredAndReplays(t *testing.T) {
 	directory := t.TempDir()
 	output, err := runCommand(t,
-		"slowest --members 4 --pairs 1 --rounds 2 --byzantine 1 --runs 200 --workers 1 --seed 1 --output "+directory)
+		"slowest --members 4 --pairs 1 --rounds 2 --byzantine 1 --runs 200 --duration 1h --workers 1 --seed 1 --output "+directory)
 	require.NoError(t, err)
 	require.Contains(t, output, "200 runs")
 	output, err = runCommand(t, "replay "+filepath.Join(directory, "1-slowest.json"))

@@ -1,15 +1,18 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -92,21 +95,37 @@ func TestTranscriptsThatExistNowhereHideNoOther(t *testing.T) {
 	gateway.start().waitForResponse("/v1/rounds/5/reveals", http.StatusOK, "")
 }
 
+// A request for a round that the other upstream was already asked for is a hedge. It delays nothing, and depends on the machine's speed.
 func TestHungUpstreamIsNotAskedForEveryBatchOfTranscripts(t *testing.T) {
 	t.Parallel()
 	const batchCount = 6
 	network := newNetwork(batchCount * transcriptBatchSize)
 	var requestCount atomic.Int64
+	var isRequested sync.Map
 	hung := network.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true, Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Query().Has("transcripts") {
-				requestCount.Add(1)
+				if _, isHedge := isRequested.Load(r.URL.Query().Get("from")); !isHedge {
+					requestCount.Add(1)
+				}
 				<-r.Context().Done()
 			}
 			next.ServeHTTP(w, r)
 		})
 	}})
-	complete := network.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("/v1/stream", nil)})
+	complete := network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+		return delayRequests("/v1/stream", nil)(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if query := r.URL.Query(); query.Has("transcripts") {
+				from, fromErr := strconv.Atoi(query.Get("from"))
+				limit, limitErr := strconv.Atoi(query.Get("limit"))
+				assert.NoError(t, errors.Join(fromErr, limitErr))
+				for round := from; round < from+limit; round++ {
+					isRequested.Store(strconv.Itoa(round), true)
+				}
+			}
+			next.ServeHTTP(w, r)
+		}))
+	}})
 	newGateway(t, network, hung.URL, complete.URL).start().requireHistory(1)
 	require.Less(t, requestCount.Load(), int64(batchCount))
 }
