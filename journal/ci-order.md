@@ -40,5 +40,6 @@ One run of the new order, with the repetition of all changed tests on half of it
 | The race tests of `adversary` exceeded Go's default of 10 minutes | The first stage shares its cores | The packages of that stage get 60 minutes |
 | `TestSlowestAttackIsStoredAndReplays` made fewer than its 200 runs | The command stops after a minute by default, which the race detector can exceed | The test passes `--duration 1h` |
 | `TestHungUpstreamIsNotAskedForEveryBatchOfTranscripts` counted 8 requests | A batch that takes over a second is hedged, as designed | It counts only the requests that precede those to the other upstream. Its limit is unchanged, and it fails without the ranking. Nobody else has reviewed that change |
+| Three tests of the relayer found no free ports | Each EVM node took one of about 30 blocks of 127 ports, and 32 tests ran at once | It reserves one port of the devnet's 352 blocks |
 
 Earlier runs of single targets found two tests that [the discovery's wait](replaced-tests-discovery.md) had outdated.
