@@ -59,7 +59,7 @@ func TestOpenSyncsTheDirectoryOfEveryFile(t *testing.T) {
 		syncedPaths = append(syncedPaths, file.Name())
 		return nil
 	}
-	f.reopen()
+	f.openWithoutScrub()
 	for _, pattern := range []string{"*", "*/*", "*/*/*"} {
 		for _, path := range f.findFiles(pattern) {
 			require.Contains(t, syncedPaths, filepath.Dir(path))

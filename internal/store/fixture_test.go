@@ -66,20 +66,20 @@ func newHandoverFixture(t *testing.T) *fixture {
 	return f
 }
 
-// reopen stops the background tasks, so that tests decide when they run.
+// reopen opens the store as if its background tasks were stopped at once. Their first passes run in turn, so that the hooks in
+// f.options need no lock and every run leaves the same files.
 func (f *fixture) reopen() {
 	f.t.Helper()
-	if f.store != nil {
-		require.NoError(f.t, f.store.Close())
+	f.closeStore()
+	f.store = openIdleStore(f.t, f.directory, f.options)
+	ctx, cancel := context.WithCancel(f.t.Context())
+	cancel()
+	for _, task := range f.store.listPeriodicTasks() {
+		_ = task.run(ctx) // Open also ignores the errors of stopped tasks.
 	}
-	store, err := Open(f.directory, f.options)
-	require.NoError(f.t, err)
-	store.stopBackground()
-	store.background.Wait()
-	f.store = store
 }
 
-// openWithoutScrub is reopen without a race against the first pass of the scrub.
+// openWithoutScrub is reopen without the first pass of any task.
 func (f *fixture) openWithoutScrub() {
 	f.t.Helper()
 	require.NoError(f.t, f.store.Close())

@@ -75,8 +75,10 @@ func TestAppendRequiresTheNextCommitteeAndNotAPendingOne(t *testing.T) {
 func TestFailedWriteLeavesTheRoundInvisible(t *testing.T) {
 	f := newFixture(t)
 	f.appendRounds(chaintest.Options{})
-	path := f.findFiles("rounds/*")[0]
-	require.NoError(t, errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
+	f.store.segments.writeSynced = func(file *os.File, data []byte, offset int64) error {
+		_, err := file.WriteAt(data, offset)
+		return errors.Join(err, os.ErrInvalid)
+	}
 	require.ErrorContains(t, f.store.Append(f.buildRound(chaintest.Options{})), "store round 2")
 	require.Equal(t, f.rounds[0], f.store.Latest())
 	require.EqualValues(t, 2, f.store.GetIncomingRound())
