@@ -43,3 +43,19 @@ One run of the new order, with the repetition of all changed tests on half of it
 | Three tests of the relayer found no free ports | Each EVM node took one of about 30 blocks of 127 ports, and 32 tests ran at once | It reserves one port of the devnet's 352 blocks |
 
 Earlier runs of single targets found two tests that [the discovery's wait](replaced-tests-discovery.md) had outdated.
+
+## More threads than cores
+
+CI then failed once more, with a data race in `internal/store`. The end of its output showed only one of the 65 parallel tests that the detector marks, and not the report.
+
+| Step | Result |
+|---|---|
+| The package under the race detector on 32 idle cores, in earlier runs of CI | Passed each time |
+| Reading the marked test | A wrong guess: its crash recorder is not safe for concurrent use, but only one goroutine syncs |
+| The package with `GOMAXPROCS=32` on 4 cores | The race in 2 of 2 runs |
+
+The fixture opened the store with its background tasks, and stopped them at once. Two of them could still sync, and `TestOpenSyncsTheDirectoryOfEveryFile` appended to one slice from both.
+The product had no race. The fixture now runs those first passes in turn, which covers every test with such a hook. That test starts no task at all, so only the syncs of the opening satisfy it.
+`TestFailedWriteLeavesTheRoundInvisible` failed on tmpfs, where the directory that stood for a broken segment is too small to be one. It now fails the write itself.
+
+`.ci/run` repeats the failed tests and the first reports at the end of its output.
