@@ -49,7 +49,6 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SO280](bugs/SO280-fewer-firm-reports.md) | Fewer reports are firm than under the vote | open. One validator has 83% firm reports instead of 87% with three healthy vendors, and 96.7% instead of 97.9% with five. | `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`), with expected failures |
 | [SO283](bugs/SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`) |
 | [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`) |
-| [SO605](bugs/SO605-restart-forgets-the-right-vendor.md) | After a graceful restart, frozen vendors set a firm price until the right vendor's first message | partly fixed. A fall within a reconnection of up to 3 s is still missed. | `TestFrozenBooksSetNoPriceAfterAGapInTheRightStream`, and the expected failure `TestKnownFrozenBooksSetAPriceAfterAShortGapInTheRightStream` (`internal/feed`) |
 | [SO607](bugs/SO607-outlier-erases-a-crash.md) | One outlier erased a crash that the validators had already seen | partly fixed. Frequent outliers of the only vendor that is not frozen can still hide a move from the bounds, in 7 of 124,290 random reports. | `TestOutlierErasesNoEarlierMoveOfItsVendor`, and the expected failure `TestKnownFrequentOutliersBesideFrozenVendorsHideAMove` (`internal/feed`) |
 | [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | partly fixed. A fall that begins after the start of the last poll is missed. | `TestBoundsOfLateObservationsContainAFallingMarket`, and the expected failure `TestKnownSlowPollsMissTheStartOfAFall` (`internal/feed`) |
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
@@ -651,6 +650,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SO609](bugs/SO609-shared-freeze-at-a-long-period.md) | A shared freeze left the old price firm for a round at a period of 30 s | fixed | `TestStreamsShowASharedFreezeWithinSecondsAtALongPeriod` (`internal/feed`) |
 | [SO610](bugs/SO610-estimate-stays-at-the-frozen-price.md) | Members that had seen a crash still estimated the frozen price | fixed | `TestEstimateFollowsAMoveThatNoLaterOrderRefutes` (`internal/feed`) |
 | [SO750](bugs/SO750-short-stall-unprices-quiet-pairs.md) | A lull of 5 s between two samples removed the estimate of every quiet pair | fixed | `TestLullOfBusyPairsLeavesAQuietPairPriced` (`internal/feed`) |
+| [SO605](bugs/SO605-restart-forgets-the-right-vendor.md) | After a graceful restart, frozen vendors set a firm price until the right vendor's first message | fixed | `TestFrozenBooksSetNoPriceAfterAGapInTheRightStream`, `TestBulkTickerDecidesWhetherAShortGapHidesAMove` (`internal/feed`) |
 | [SO751](bugs/SO751-reconnection-unprices-quiet-pairs.md) | Each reconnection without snapshots removed the estimate of quiet pairs | fixed | `TestImmediateReconnectionLeavesAQuietPairPriced` (`internal/feed`) |
 | [SO754](bugs/SO754-one-slow-vendor-gets-no-drift.md) | Beside frozen vendors, the slow polls of the right one got no drift | fixed | `TestBoundsContinueTheFallOfTheOnlyVendorThatIsNotFrozen` (`internal/feed`) |
 | [SO755](bugs/SO755-dip-delays-a-gap.md) | A real dip in one pair delayed the price of every other pair after a gap | fixed | `TestSmallDipDelaysNoPriceAfterALargeGap` (`internal/feed`) |

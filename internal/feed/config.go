@@ -43,7 +43,7 @@ type SourceConfig struct {
 	// Stream names a WebSocket protocol, which replaces polling.
 	Stream string `toml:"stream,omitempty"`
 	URL    string `toml:"url,omitempty"`
-	// ListingURL is the bulk ticker from which Discover reads the symbols of a stream.
+	// ListingURL is the bulk ticker of a stream, which Discover and gapChecker read.
 	ListingURL string `toml:"listing_url,omitempty"`
 	ResponseFormat
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed/stream"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // newFrozenQuietVendor has an order for X at 100 every 20 s until ambiguousFaultAt.
@@ -172,19 +171,13 @@ func newReconnection(gap time.Duration) func(s *scriptedTest) {
 func TestFrozenBooksSetNoPriceAfterAGapInTheRightStream(t *testing.T) {
 	for name, startGap := range map[string]func(s *scriptedTest){
 		"graceful restart": func(s *scriptedTest) { s.restartAfter(10 * time.Second) },
+		"short restart":    func(s *scriptedTest) { s.restartAfter(time.Second) },
 		"reconnection":     newReconnection(4 * time.Second),
+		"gap of 1 s":       newReconnection(time.Second),
+		"gap of 1 ms":      newReconnection(time.Millisecond),
 	} {
 		t.Run(name, func(t *testing.T) { requirePrice(t, 0, sampleAfterGap(t, startGap)) })
 	}
-}
-
-func TestKnownFrozenBooksSetAPriceAfterAShortGapInTheRightStream(t *testing.T) {
-	var violation error
-	if price := sampleAfterGap(t, newReconnection(time.Second)); price != chain.NoPrice {
-		requirePrice(t, 100, price)
-		violation = fmt.Errorf("the frozen price %s is firm", price)
-	}
-	knownbug.ExpectFailure(t, "SO605", violation)
 }
 
 // SO609. All vendors freeze the same 12 of 13 busy pairs.

@@ -67,6 +67,8 @@ type mockExchange struct {
 	getResponseDelay func(connectionNumber int32) time.Duration
 	isRequestDropped func(connectionNumber int32, requestNumber int) bool
 	isOffline        func(elapsed time.Duration) bool
+	// keepsSequence numbers the updates of a new connection above those of the previous one.
+	keepsSequence bool
 	// extraBids is appended to the bids of a Coinbase snapshot, by market.
 	extraBids map[string]string
 
@@ -111,6 +113,9 @@ func (e *mockExchange) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		marketsBySymbol: map[string]string{},
 		sentBooks:       map[string]mockBook{},
 		sentAt:          map[string]time.Time{},
+	}
+	if e.keepsSequence {
+		session.sequence = int(connectionNumber) << 20
 	}
 	session.send = func(format string, arguments ...any) {
 		_ = socket.Write(ctx, websocket.MessageText, fmt.Appendf(nil, format, arguments...))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 	"github.com/pico-markets/oracle/internal/feed/stream"
 )
 
@@ -30,7 +31,7 @@ func TestLullOfBusyPairsLeavesAQuietPairPriced(t *testing.T) {
 	})
 }
 
-// SO751. The third stream sends no snapshot.
+// SO751. The third stream sends no snapshot, and its bulk ticker shows the same book.
 func TestImmediateReconnectionLeavesAQuietPairPriced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lostAt = ambiguousFaultAt - gapPeriod
@@ -46,6 +47,9 @@ func TestImmediateReconnectionLeavesAQuietPairPriced(t *testing.T) {
 		s.feed.sources[2].table.HandleWithdrawal("X-USD", stream.ReasonDisconnected)
 		time.Sleep(gapStep)
 		s.feed.sources[2].table.HandleConnection(time.Now())
+		time.Sleep(subscriptionDelay)
+		book := newThinBook(lostAt)
+		s.feed.sources[2].table.applyGapCheck([]entry{{symbol: "X-USD", Book: liveness.Book{Bid: book.Bid, Ask: book.Ask}}}, time.Now())
 		requirePrice(t, 100, s.sampleUntil(ambiguousFaultAt))
 	})
 }

@@ -6,6 +6,6 @@
 
 Binance reconnected within 0.4 s, and a quiet pair had no estimate beside four right vendors.
 
-The rule of SO605 applied to any gap. It now needs one of over 3 s, so a move within a shorter gap is missed if all other vendors are frozen. After a longer gap, a quiet pair still awaits one order.
+The rule of SO605 applied to any gap. The first fix exempted gaps of up to 3 s, which hid a move within one. Now [the vendor's bulk ticker](SO605-restart-forgets-the-right-vendor.md#short-gaps) shows that the book is unchanged, after a gap of any length.
 
 [The sound price rules](../sound-price-rules.md) have the measured costs.

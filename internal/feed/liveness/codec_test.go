@@ -75,7 +75,7 @@ func TestCodecRestoresEveryField(t *testing.T) {
 	saved.quote.hasOrderSinceCrash = false
 	// A gap makes these irrelevant, or they are learned again within seconds.
 	saved.source.ReconnectedAt, saved.source.streamMeasuredAt, saved.source.outliers = 0, 0, outlierHistory{}
-	saved.source.streamFrozenBy, saved.source.streamFrozenCount = 0, 0
+	saved.source.streamFrozenBy, saved.source.streamFrozenCount, saved.quote.checkedAt = 0, 0, 0
 	saved.quote.steps = stepHistory{confirmedSides: saved.quote.sides}
 	saved.quote.drift, saved.quote.streamRegularity, saved.quote.previousValidAt = driftMeter{}, regularity{}, 0
 	for index := range saved.quote.departures {

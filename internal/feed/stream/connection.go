@@ -215,9 +215,17 @@ func (c *connection) handleConfirmation(sentAt time.Time, followsRequests bool) 
 
 	if followsRequests && c.subscribedAt.IsZero() {
 		c.subscribedAt = time.Now()
+		c.reportSubscription()
 	}
 	if c.isSilent() || sentAt.Sub(c.openedAt) >= c.renewalAge {
 		c.renewal.Notify()
+	}
+}
+
+// reportSubscription does nothing until c is both active and subscribed. It requires c.mutex.
+func (c *connection) reportSubscription() {
+	if c.isActive() && !c.subscribedAt.IsZero() {
+		c.client.handler.HandleSubscription()
 	}
 }
 

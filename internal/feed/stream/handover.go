@@ -79,6 +79,7 @@ func replaceConnection(previous, next *connection) error {
 	next.activate(previous)
 	previous.close()
 	next.client.reportConfirmation(next.client.handler.HandleConnection)
+	next.reportSubscription()
 	return nil
 }
 

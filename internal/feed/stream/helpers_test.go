@@ -53,6 +53,8 @@ func (r *recorder) HandleHeartbeat(at time.Time) {
 
 func (r *recorder) HandleConnection(at time.Time) { r.HandleHeartbeat(at) }
 
+func (r *recorder) HandleSubscription() {}
+
 func (r *recorder) getState() recordedState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -72,6 +72,9 @@ var protocols = map[string]*protocol{
 	"gate": &gateProtocol, "htx": &htxProtocol, "kucoin": &kucoinProtocol,
 }
 
+// HasSnapshots reports whether the vendor of a known protocol answers a subscription with the current quote.
+func HasSnapshots(protocolName string) bool { return protocols[protocolName].hasSnapshots }
+
 // Protocols returns the names of the supported protocols, sorted.
 func Protocols() []string { return slices.Sorted(maps.Keys(protocols)) }
 

@@ -46,6 +46,8 @@ type Handler interface {
 	HandleHeartbeat(at time.Time)
 	// HandleConnection replaces HandleHeartbeat when a connection becomes active. The vendor may have sent only the handshake.
 	HandleConnection(at time.Time)
+	// HandleSubscription follows HandleConnection once the vendor has read the connection's requests. Any earlier update may be lost.
+	HandleSubscription()
 }
 
 // Reason says why a message was dropped or a quote withdrawn. It is a metric label.
