@@ -80,9 +80,9 @@ func (s *simulation) getState(incarnation, height uint64) *heightState {
 }
 
 // checkWindow requires that n sends a signature only within the window of its stored rounds, and for a header only on a stored parent.
-func (s *simulation) checkWindow(n *node, state *heightState) {
+func (s *simulation) checkWindow(n *node, state *heightState, namesBlock bool) {
 	limit := n.disk.LatestHeight() + 2*uint64(s.genesis.WindowSize())
-	if state.seal != nil {
+	if state.seal != nil && namesBlock {
 		limit = n.disk.LatestHeight() + 2
 	}
 	// A restart in the same step may have truncated the chain.

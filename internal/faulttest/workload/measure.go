@@ -50,7 +50,7 @@ func (s *Scenario) Measure() (*Measurement, error) {
 		m.Counts["behavior "+string(behavior)] = count
 	}
 	for round := uint64(1); round <= config.Rounds; round++ {
-		if published := result.FindRound(round); published != nil {
+		if published := result.FindRound(round); published != nil && len(published.StoredAt) > 0 {
 			s.measureRound(m, result, published)
 		} else {
 			m.Counts[SkippedRounds]++

@@ -36,12 +36,12 @@ type repair struct {
 	dueAt      time.Duration
 }
 
-// RequireBlock reports whether a block is held, and otherwise fetches it from holders.
+// RequireBlock reports whether a block or draft is held, and otherwise fetches it from holders.
 func (e *Exchange) RequireBlock(hash chain.Hash, holders chain.Bitmap) (isHeld bool) {
-	if e.pool.GetBlock(hash) == nil {
+	if e.pool.GetBlockOrDraft(hash) == nil {
 		e.resolveBlock(hash)
 	}
-	if e.pool.GetBlock(hash) != nil {
+	if e.pool.GetBlockOrDraft(hash) != nil {
 		return true
 	}
 	e.requestBlock(blockRequest{hash: hash, isToSingle: holders.Count() == 1}, holders)

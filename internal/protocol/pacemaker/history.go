@@ -24,6 +24,9 @@ type History struct {
 // skipsUnion reports whether unionView has failed so often that members leave it without a vote.
 func (h History) skipsUnion() bool { return h.ledRounds > maxLedRoundSurplus }
 
+// ExpectsLeader reports whether the next price height will probably need a leader, and so should not wait for its parent.
+func (h History) ExpectsLeader() bool { return h.skipsUnion() || h.wasPriceLed }
+
 // GetNextHistory returns the History of the next height, at the moment when this one is decided in decidedView.
 func (p *Pacemaker) GetNextHistory(decidedView uint32) History {
 	next := History{previousLeaders: p.choosePreviousLeaders(decidedView), wasLed: p.wasLed(decidedView), ledRounds: p.History.ledRounds}
@@ -49,7 +52,9 @@ func (p *Pacemaker) wasLed(decidedView uint32) bool {
 // Price heights are sequential, so under attack each must take less than a period.
 func (p *Pacemaker) NeedsLeader() bool { return p.HasBacklog && p.History.wasPriceLed }
 
-func (p *Pacemaker) skipsUnion() bool { return p.History.skipsUnion() || p.NeedsLeader() }
+func (p *Pacemaker) skipsUnion() bool {
+	return p.History.skipsUnion() || p.NeedsLeader() || p.isAheadOfParent
+}
 
 // isUnionSkipped reports whether to nullify unionView now. The nomination travels with that vote, so it waits for the first candidate.
 func (p *Pacemaker) isUnionSkipped() bool {

@@ -65,6 +65,6 @@ func (p *Pacemaker) choosePreviousLeaders(decidedView uint32) previousLeaders {
 	if p.proposals[leader].view < decidedView && !next.isFirst(leader) {
 		return next
 	}
-	isLate := p.Members.Clock.HasReached(state.startAt + p.getViewTiming(decidedView).Length)
+	isLate := p.Members.Clock.HasReached(p.getVotingStart(decidedView) + p.getViewTiming(decidedView).Length)
 	return next.recordDecision(leader, isLate)
 }

@@ -25,8 +25,7 @@ func (p *Pacemaker) ReceiveProposal(member int, message *wire.Proposal) {
 	case view <= p.proposals[member].view:
 		p.Members.ReportDrop(wire.DropDuplicate)
 	default:
-		p.proposals[member] = proposal{view, chain.Hash(message.GetBlock().GetHash())}
-		p.Exchange.ReceiveProposal(member, message)
+		p.proposals[member] = proposal{view, p.Exchange.ReceiveProposal(member, message)}
 	}
 }
 
@@ -131,6 +130,16 @@ func (p *Pacemaker) notarizeProposal() (hasVoted bool) {
 	return p.notarizeAgainIfDue()
 }
 
+// isProposalAccepted reports whether only the parent is missing for a vote on the proposal of the current view.
+func (p *Pacemaker) isProposalAccepted() bool {
+	proposed := p.proposals[p.findLeader(p.view)]
+	if !p.Pool.IsAwaitingParent() || proposed.view != p.view {
+		return false
+	}
+	draft := p.Pool.GetBlockOrDraft(proposed.blockHash)
+	return draft != nil && draft.Members.Contains(p.Agreement.Frozen().Members)
+}
+
 // getProposalDeadline returns when a member that has not voted nullifies. Once an honest member has voted, this one may only
 // have lost the proposal, and gets the rest of the view to fetch the block. The quorum may need its vote.
 func (p *Pacemaker) getProposalDeadline() time.Duration {
@@ -140,7 +149,12 @@ func (p *Pacemaker) getProposalDeadline() time.Duration {
 		return startAt + timing.Length
 	}
 	// The leader starts the view one delay later, and may be farther away than the quorum that the unit covers.
-	return startAt + timing.Proposal + max(p.Members.GetGrace(p.findLeader(p.view))-timing.Collection, 0)
+	deadline := startAt + timing.Proposal + max(p.Members.GetGrace(p.findLeader(p.view))-timing.Collection, 0)
+	// Until one delay after the parent, the lack of votes does not show that the others lack the proposal too.
+	if p.Pool.IsAwaitingParent() {
+		return max(deadline, startAt+timing.Length)
+	}
+	return max(deadline, min(p.ParentAt+p.Members.Timing.Overdue, startAt+timing.Length))
 }
 
 // notarizeAgainIfDue votes without a proposal for the block that the previous view has notarized. By then an honest leader

@@ -17,8 +17,21 @@ const (
 	FirstLedView = broadcast.FirstLedView
 )
 
+// notarizeFrozenSet votes in frozenView. An announcement carries that vote to every member, unless it has preceded the parent.
+func (p *Pacemaker) notarizeFrozenSet() (hasVoted bool) {
+	if p.isAheadOfParent && !p.Pool.IsAwaitingParent() {
+		p.Router.ForwardCertificates()
+	}
+	return p.notarizeHeld(p.Agreement.Frozen())
+}
+
 // findFrozenViewEnd returns when to nullify frozenView, which starts unionView.
 func (p *Pacemaker) findFrozenViewEnd() (endAt time.Duration, isKnown bool) {
+	// Without the parent there are no votes, and the announcements show whether those will differ.
+	if p.isAheadOfParent && p.Exchange.IsAnySetDifferent(p.Agreement.Frozen().Members, p.ExcludedMembers) {
+		return p.Members.Clock.Now, true
+	}
+
 	tally := p.Agreement.GetTally()
 	if tally.LeadingWeight == tally.VotedWeight && tally.NullifyWeight == 0 {
 		return p.findPostQuorumEnd()

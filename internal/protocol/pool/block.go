@@ -15,8 +15,12 @@ type Block struct {
 	Entries []*Entry
 	// Seal is the block itself at a seal height, and its parent at a price height.
 	Seal *chain.Seal
-	// Round is set at a price height, without a certificate.
+	// Round is set at a price height, without a certificate. A draft has none.
 	Round *chain.Round
+
+	isDraft bool
+	// completed is the price block of a draft, once that is built.
+	completed *Block
 }
 
 // Describe returns the block's hash and members, with the entries that isAttached selects, in member order.
@@ -63,7 +67,7 @@ type Candidate struct {
 	missing chain.Bitmap
 }
 
-// Resolve returns the candidate's block, or nil if entries are missing or they give another hash.
+// Resolve returns the candidate's block or draft, or nil if entries are missing or they give another hash.
 func (p *Pool) Resolve(candidate *Candidate) *Block {
 	if !candidate.isDecoded {
 		err := p.decodeCandidate(candidate)
@@ -75,7 +79,15 @@ func (p *Pool) Resolve(candidate *Candidate) *Block {
 		return nil
 	}
 
-	block := p.build(candidate.Description.GetMembers(), candidate.commits)
+	members := candidate.Description.GetMembers()
+	switch {
+	case !p.IsSeal() && hash == ComputeDraftHash(members):
+		return p.buildDraft(members)
+	case p.isAwaitingParent:
+		return nil
+	}
+
+	block := p.build(members, candidate.commits)
 	if block == nil || block.Hash != hash {
 		candidate.isUnbuildable = true
 		return nil
@@ -89,7 +101,7 @@ func (p *Pool) Resolve(candidate *Candidate) *Block {
 			return nil
 		}
 	}
-	p.blocks[hash] = block
+	p.addBlock(block)
 	return block
 }
 

@@ -144,7 +144,8 @@ func (r *Replica) freezeOrRepairEntries(h *height) {
 	}
 
 	reason := h.collector.FindFreezeReason(h.startAt, extraGrace, awaited)
-	if reason == "" {
+	// Until the parent is published, a longer wait for enough reveals delays nothing.
+	if reason == "" || reason == round.FreezeCutoff && h.pool.IsAwaitingParent() {
 		r.clock.SetOnce(&h.dueAt)
 		h.exchange.RepairEntries(h.dueAt, awaited)
 		return

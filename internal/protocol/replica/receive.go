@@ -125,24 +125,29 @@ func isEntriesRequest(message *wire.Message) bool {
 	return message.GetEntryRequest() != nil || message.GetBlockRequest() != nil
 }
 
-// isEarly reports whether message is for a height that is not open, or for the votes of a price height without a parent.
+// isEarly reports whether message is for a height that is not open, or names the header of a price height without a parent.
 func (r *Replica) isEarly(message *wire.Message) bool {
 	if !getNamedPosition(message).exceeds(r.getPosition()) {
 		return false
 	}
 	h := r.findHeight(message.GetHeight())
-	return h == nil || message.GetIncarnation() != r.tip.Incarnation || r.isWaitingForParent(h) && !isForAnySlot(message)
+	return h == nil || message.GetIncarnation() != r.tip.Incarnation || h.pool.IsAwaitingParent() && !isForAnySlot(message)
 }
 
 // isForAnySlot reports whether the sender of message need not have published the parent of its height.
 func isForAnySlot(message *wire.Message) bool {
-	switch message.GetBody().(type) {
+	isSeal := wire.IsSealHeight(message.GetHeight())
+	switch body := message.GetBody().(type) {
 	case *wire.Message_Status, *wire.Message_FenceAnswer, *wire.Message_StateRequest:
 		return false
-	case *wire.Message_Entry, *wire.Message_EntryRequest:
-		return true
+	case *wire.Message_Vote:
+		return isSeal || body.Vote.GetKind() == uint32(chain.Nullify)
+	case *wire.Message_Certificate:
+		return isSeal || body.Certificate.GetKind() == uint32(chain.Nullify)
+	case *wire.Message_PartialQuorum:
+		return isSeal || body.PartialQuorum.GetKind() == uint32(chain.Nullify)
 	default:
-		return wire.IsSealHeight(message.GetHeight())
+		return true
 	}
 }
 

@@ -98,25 +98,23 @@ func (r *Replica) advanceSlot(s *slot) (isFinished bool) {
 // advanceHeight returns the decided block of h, or nil.
 func (r *Replica) advanceHeight(h *height) *pool.Block {
 	h.exchange.NoteArrivals()
-	if r.isWaitingForParent(h) {
-		if r.isVoting() {
-			h.collector.ObserveReveals()
-			h.exchange.RepairEntries(h.dueAt, r.findAwaitedMembers(h))
-		}
-		return nil
-	}
-
-	isCollecting := h.agreement.Frozen() == nil && h.agreement.Decision() == nil
-	if isCollecting && r.isVoting() {
+	switch {
+	case h.agreement.Frozen() != nil || h.agreement.Decision() != nil || !r.isVoting():
+	case h.pool.IsAwaitingParent() && !r.shouldFreezeBeforeParent(h):
+		h.collector.ObserveReveals()
+		h.exchange.RepairEntries(h.dueAt, r.findAwaitedMembers(h))
+	default:
 		r.sampleAndCommit(h)
 		r.freezeOrRepairEntries(h)
 	}
 	return h.advance(r.isVoting())
 }
 
-// isWaitingForParent reports whether h is a price height that only collects its reveals so far.
-func (r *Replica) isWaitingForParent(h *height) bool {
-	return !h.pool.IsSeal() && h.number > r.current.number
+// shouldFreezeBeforeParent reports whether the price height h will probably need a leader, whose views can then run beside the
+// earlier heights. Otherwise the later freeze is better: it lets late reveals arrive everywhere, and needs no announcements.
+func (r *Replica) shouldFreezeBeforeParent(h *height) bool {
+	isFirstLed := !r.current.pool.IsSeal() && r.current.agreement.View() >= pacemaker.FirstLedView
+	return r.leaderHistory.ExpectsLeader() || isFirstLed || h.exchange.HasTimelyAnnouncer()
 }
 
 // moveWindow follows the tip. It keeps the newest openCount slots.
@@ -197,6 +195,8 @@ func (r *Replica) startHeight(h *height, signed *signing.Height) {
 		Agreement: h.agreement,
 		Router:    h.router,
 		Exchange:  h.exchange,
+
+		ExcludedMembers: r.excludedMembers,
 	})
 
 	r.setCurrentHeight()
@@ -210,7 +210,7 @@ func (r *Replica) setCurrentHeight() {
 		h.collector.ParentRound = r.tip.Header.Round
 		// The members get the parent within one delay of each other, as they do a seal.
 		if h.enteredAt < r.clock.Now {
-			h.parentAt = r.clock.Now
+			h.pacemaker.ParentAt = r.clock.Now
 		}
 	}
 	r.current = h

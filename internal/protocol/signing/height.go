@@ -1,6 +1,7 @@
 package signing
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
@@ -78,10 +79,12 @@ func (s *State) newHeight(tip chain.Tip, number uint64, entries *pool.Pool, excl
 }
 
 // canSign is false for an observer, and wherever this member may have signed something that it does not know.
-// Only the price height after the tip has a parent to sign on.
+// Only the price height after the tip has blocks, so a later one can only be frozen and nullified.
 func (h *Height) canSign() bool {
 	s := h.state
-	isOpen := h == s.slots[0].price || slices.Contains(s.slots, h) && h.price == nil && h.getMinRound() <= s.config.Fence.Horizon()
+	isOpen := h == s.slots[0].price || slices.ContainsFunc(s.slots, func(seal *Height) bool {
+		return h == cmp.Or(seal.price, seal) && max(seal.getMinRound(), h.round) <= s.config.Fence.Horizon()
+	})
 	return h.self >= 0 && isOpen && s.GetRefusal() == NoRefusal
 }
 

@@ -164,8 +164,13 @@ func (s *State) EnterPriceHeight(parent *Height, effects Effects) *Height {
 	parent.logBlock(sealBlock)
 	s.highestRound = max(s.highestRound, sealBlock.Seal.Round)
 
-	tip := s.tip.LookAhead(uint64(slices.Index(s.slots, parent)))
-	h := s.newHeight(tip, parent.number+1, pool.NewRevealPool(tip, sealBlock.Seal), parent.excludedMembers, effects)
+	index := slices.Index(s.slots, parent)
+	tip := s.tip.LookAhead(uint64(index))
+	reveals := pool.NewRevealPool(tip, sealBlock.Seal)
+	if index > 0 {
+		reveals.AwaitParent()
+	}
+	h := s.newHeight(tip, parent.number+1, reveals, parent.excludedMembers, effects)
 	parent.price = h
 	h.round, h.sealFinalization = sealBlock.Seal.Round, parent.Agreement.Decision().Message
 	h.addOwnEntry(parent.GetReveal())

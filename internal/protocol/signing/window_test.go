@@ -258,14 +258,22 @@ func TestLaterSlotKeepsItsLogAndVotesOnlyOnAPublishedParent(t *testing.T) {
 	finalizeSeal(second)
 	m.EnterPriceHeight(first, m)
 	price := m.EnterPriceHeight(second, m)
-	require.False(t, price.Agreement.Nullify())
+	require.True(t, price.Freeze(price.Pool.Members))
+	draft := price.Agreement.Frozen()
+	require.Nil(t, price.Pool.Complete(draft))
+	require.False(t, price.Agreement.Notarize(draft.Hash))
 	require.EqualValues(t, 3, m.GetMinRestart(), "round 2 is revealed, so no restart may repeat it")
 	m.syncLog()
 	beforePublication := m.disk
 
 	require.Equal(t, 1, m.SetTip(c.tips[1], nil))
 	require.EqualValues(t, 3, m.GetMinRestart())
-	require.True(t, price.Freeze(price.Pool.Members))
+	require.False(t, price.Freeze(price.Pool.Members))
+	require.False(t, price.Agreement.Notarize(draft.Hash))
+	_, _, err := price.Pool.Add(c.transcripts[1].Reveals[1].Encode())
+	require.NoError(t, err)
+	require.False(t, price.Agreement.Notarize(price.Pool.BuildAll().Hash), "view 0 allows only the block of the frozen draft")
+	require.True(t, price.Agreement.Notarize(price.Pool.Complete(draft).Hash))
 	m.syncLog()
 	for _, disk := range [][]*wire.Record{beforePublication, m.disk} {
 		require.Equal(t, second.GetOwnEntry(), c.startMember(1, 2, disk).slots[0].GetOwnEntry())
@@ -276,6 +284,26 @@ func TestLaterSlotKeepsItsLogAndVotesOnlyOnAPublishedParent(t *testing.T) {
 	restarted.Incarnation = 3
 	require.Zero(t, m.SetTip(restarted, nil))
 	require.False(t, m.openSlot().HasCommitted())
+}
+
+func TestNullifyVoteBeforeTheParentIsSyncedAndReplayed(t *testing.T) {
+	c := newWindowChain(time.Second, 4).extend(0, false).extend(0, false)
+	m, first, second := openTwoSlots(t, c)
+	finalizeSeal(first)
+	finalizeSeal(second)
+	m.EnterPriceHeight(first, m)
+	price := m.EnterPriceHeight(second, m)
+	require.True(t, price.Freeze(price.Pool.Members))
+	m.syncLog()
+	require.True(t, price.Agreement.Nullify())
+	require.True(t, m.syncLog().IsBinding)
+	m.SetTip(c.tips[1], nil)
+	m.syncLog()
+
+	later := c.startMember(1, 2, m.disk)
+	replayed := later.EnterPriceHeight(later.slots[0], later)
+	require.True(t, replayed.Agreement.HasVoted(0, chain.Nullify))
+	require.Equal(t, price.Agreement.Frozen().Members, replayed.Agreement.Frozen().Members)
 }
 
 func TestVotesOfTwoRoundsThatOneStepPublishesPrecedeThem(t *testing.T) {
