@@ -36,7 +36,6 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [KP17](bugs/KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | open, narrowed. Only late rounds at 5 to 20 s; no attack is known below 5 s. | `TestFaultyTicksCannotLeaveAFetchingMemberBehind` (`internal/protocol/scenarios/pacing`) replaces the expected failure |
 | [KP21](bugs/KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. A member on 1 Mbit/s receives a missed round from most of its peers. Faulty members can cause repeated builds of a block, and with packet loss sometimes fail an honest leader. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/protocol/scenarios`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/protocol/scenarios/sync`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/protocol/scenarios/sync`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`) (`cmd/oracle-sim`) |
 | [OP301](costs-of-a-start.md) | The documented rolling restart unprices pairs, so its test can fail intermittently (RV12) | partly fixed. With `oracle ok-to-stop`, no pair lost its bounds in 136 rounds at 4,000 pairs, but up to 74 thin pairs lost their firm price. That loss is [an assumption](review-unlinked-rounds.md#the-proof-for-op301) while the member is absent. Its warm-up of up to 10 s prolongs it. In one of 99 small runs, one pair had no price for a round, which is not traced and did not recur in 350. | `TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice` (`test`), `TestFirmPriceThatNeedsOneMemberIsLostWithItsReport` (`chain`) |
-| [OP400](separate-signer.md) | A standby fetches each round's uncoded reveals from any validator, not from its own active node, which could load 100 Mbit/s uplinks at 4,000 pairs if most members run one (calculated) | open. | no test |
 | [OP423](proposals-through-the-network.md#removals-beside-other-changes) | A removal that gets its quorum while another change is pending takes effect one epoch later (also KN21) | partly fixed. A listing is pending only in the last tenth of an epoch, also if it is approved as a file. A change of members can be pending for the whole epoch. | `TestListingThatIsApprovedAsAFileLeavesTheHandoverToARemoval`, and `TestRemovalIsApprovedBesideAPendingListing`, which asserts today's behavior (`internal/proposals`) |
 | [SO83](bugs/SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | open. Beside a noisy vendor, 227 of 260 reports are not firm in a calm market, and 125 of 130 in a trend. | `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
 | [SO92](bugs/SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | open. 9 of 15 reports are not firm. | `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
@@ -55,7 +54,6 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | open | the expected failure `TestKnownLogThatAPowerLossDestroysKeepsItsMemberOut` (`internal/protocol/scenarios/recovery`) |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | open | the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
 | [SC2](bugs/SC2-backlog-under-attack.md) | A Byzantine third causes a backlog at 1 s | open | the expected failure of KP15 |
-| [SC3](bugs/SC3-catch-up-delays-everyone.md) | A catch-up of a fifth of the members at 4,000 pairs delays every round | open | None yet |
 | [ST601](bugs/ST601-resumed-subscribers-never-catch-up.md) | After one reconnection, most of 10,000 subscribers never catch up | open | expected failure: `TestKnownSubscribersAtRecentRoundsEvictEachOther` (`internal/api`) |
 | [ST602](bugs/ST602-history-pages-time-out.md) | At 16,384 pairs, verified history times out at a validator | open | expected failure: `TestKnownHistoryPageDoesNotShrinkAfterATimeout` (`client`) |
 | [ST603](bugs/ST603-backfill-from-a-validator-stalls.md) | At 16,384 pairs, a gateway's backfill from a validator stalls | open | expected failure: `TestKnownOneHistoryRequestTakesAllSlotsOfAValidator` (`internal/api`) |
@@ -742,3 +740,5 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [EV754](bugs/EV754-log-search-never-reaches-head.md) | The search for events fell behind at 10 blocks per query | fixed | `TestLimitsOfEventQueriesStopNeitherPricesNorTheSearch` (`relay/internal/relayer`) |
 | [KE20](bugs/KE20-resource-exhaustion-and-hidden-rounds.md) | One address could take all API connections or subscribers, and one endpoint could hide new rounds | fixed. The remainders are KE20b and KN22 | `TestOneAddressCannotTakeAllConnectionsOrSubscribers` (`internal/api`), `TestLatestReadAsksOtherEndpointsForAnOverdueRound` (`client`) |
 | [OP601](bugs/OP601-restored-validator-does-not-vote.md) | A restored validator whose checkpoint was an orphan did not vote | fixed | `TestNeededValidatorVotesBelowItsDroppedCheckpoint`, `TestRestoreFollowsARestartThatHasDroppedTheCheckpoint` (`internal/node`) |
+| [SC3](bugs/SC3-catch-up-delays-everyone.md) | A catch-up of a fifth of the members at 4,000 pairs delayed every round | fixed | `TestMembersThatMissedLargeRoundsCountAgainBeforeFetchingThem` (`internal/protocol/scenarios/sync`) |
+| [OP400](bugs/SC3-catch-up-delays-everyone.md) | A standby fetched each round's uncoded reveals, up to 16 Mbit/s at a period of 1 s | fixed | `TestNewestTranscriptIsOmittedIfItExceedsItsShareOfThePeriod` (`internal/protocol/blocksync`) |

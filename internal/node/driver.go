@@ -199,7 +199,11 @@ func (d *driver) sendOutput(output *replica.Output) error {
 		})
 	}
 	d.exemptReplies(output)
-	return sendEnvelopes(d.network, output.Messages...)
+	messages, err := encodeEnvelopes(output.Messages)
+	if len(messages) > 0 {
+		d.machine.RefundUplink(d.network.Send(messages...))
+	}
+	return err
 }
 
 // exemptReplies keeps the read rates from delaying solicited replies. Any peer can cause a sync
@@ -291,22 +295,24 @@ func (d *driver) appendRounds(rounds []replica.Published) error {
 	return d.store.Append(run...)
 }
 
-// sendEnvelopes marshals each message once, whatever the number of its recipients.
 func sendEnvelopes(network *p2p.Network, envelopes ...replica.Envelope) error {
-	if len(envelopes) == 0 {
-		return nil
-	}
+	messages, err := encodeEnvelopes(envelopes)
+	network.Send(messages...)
+	return err
+}
+
+// encodeEnvelopes marshals each message once, whatever the number of its recipients.
+func encodeEnvelopes(envelopes []replica.Envelope) ([]p2p.Message, error) {
 	messages := make([]p2p.Message, len(envelopes))
 	for index, envelope := range envelopes {
 		payload, err := proto.Marshal(envelope.Message)
 		if err != nil {
-			return fmt.Errorf("encode a peer message: %w", err)
+			return nil, fmt.Errorf("encode a peer message: %w", err)
 		}
 		messages[index] = p2p.Message{To: envelope.To, Payload: payload, IsBulk: envelope.Message.IsBulk(),
 			ExpectsLargeReply: envelope.Message.ExpectsLargeReply(), ReportPairCount: countReportPairs(envelope)}
 	}
-	network.Send(messages...)
-	return nil
+	return messages, nil
 }
 
 // countReportPairs returns 0 unless envelope broadcasts a reveal, which only its author does. A relayed reveal has one

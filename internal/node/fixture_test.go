@@ -43,6 +43,8 @@ type scriptedMachine struct {
 	connected []chain.MemberKey
 	received  []*wire.Message
 	approvals []*chain.Committee
+	// refundedSize is the sum of the calls of RefundUplink.
+	refundedSize int
 }
 
 func (m *scriptedMachine) update(change func()) {
@@ -262,6 +264,10 @@ func mustMarshal(t testing.TB, message proto.Message) []byte {
 	data, err := proto.Marshal(message)
 	require.NoError(t, err)
 	return data
+}
+
+func (m *scriptedMachine) RefundUplink(savedSize int) {
+	m.update(func() { m.refundedSize += savedSize })
 }
 
 func (*scriptedMachine) ReceiveGatewayAnswer(replica.Instant, *blocksync.GatewayAnswer) {}

@@ -29,3 +29,19 @@ func TestOnlyABroadcastRevealIsCodedAsAReport(t *testing.T) {
 	require.NoError(t, err)
 	assert.True(t, bytes.HasSuffix(payload, entry), "the transport codes the end of the payload")
 }
+
+func TestBytesThatTheCodingSavesAreRefunded(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	entry := (&chain.Reveal{Report: chain.NewReport(4000)}).Encode()
+	// The second recipient is not connected.
+	recipients := []chain.MemberKey{peerKey, {1}}
+	f.machine.emit(&replica.Output{Messages: []replica.Envelope{{To: recipients, Message: wire.NewEntryMessage(2, entry)}}})
+
+	var refundedSize int
+	f.waitUntil("refund", f.machine.check(func() bool {
+		refundedSize = f.machine.refundedSize
+		return refundedSize > 0
+	}))
+	assert.InDelta(t, len(entry), refundedSize, 200)
+}

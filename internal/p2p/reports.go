@@ -8,6 +8,8 @@ import (
 type reportSender struct {
 	message *reportcode.Message
 	codings map[*reportcode.Message][]byte
+	// savedBytes is the sum over the recipients.
+	savedBytes int
 }
 
 // newReportSender returns nil unless message has a report.
@@ -35,6 +37,7 @@ func (s *reportSender) enqueue(c *connection, isShared bool) (isClaimed bool) {
 		return c.enqueue(queuedFrame{frame{frameBulkEnd, s.message.Payload}, isShared})
 	}
 	c.sentReport = s.message
+	s.savedBytes += len(s.message.Payload) - len(coded)
 	return c.enqueue(queuedFrame{frame{frameReportEnd, coded}, isShared})
 }
 

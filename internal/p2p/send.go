@@ -12,8 +12,8 @@ import (
 const batchBytes = 32 << 10
 
 // Send queues messages for their connected recipients and never blocks. Each peer's messages leave
-// in one write, the most distant peer's first, because its answer takes longest.
-func (n *Network) Send(messages ...Message) {
+// in one write, the most distant peer's first, because its answer takes longest. It returns the bytes that the coding of reports has saved.
+func (n *Network) Send(messages ...Message) (savedBytes int) {
 	var claimed []*connection
 	n.mutex.RLock()
 	for _, message := range messages {
@@ -43,6 +43,9 @@ func (n *Network) Send(messages ...Message) {
 				claimed = append(claimed, c)
 			}
 		}
+		if report != nil {
+			savedBytes += report.savedBytes
+		}
 	}
 	n.mutex.RUnlock()
 	slices.SortFunc(claimed, func(a, b *connection) int { return cmp.Compare(b.sendOrder, a.sendOrder) })
@@ -50,6 +53,7 @@ func (n *Network) Send(messages ...Message) {
 		c.flush()
 	}
 	n.trimQueues()
+	return savedBytes
 }
 
 // sendQueue holds a connection's unsent frames. Whoever sets isClaimed is the only writer until it

@@ -34,6 +34,9 @@ type Config struct {
 	Jitter   time.Duration
 	// BandwidthMbit caps each node's traffic in each direction; 0 is unlimited.
 	BandwidthMbit float64
+	// CodedRevealBits, if not 0, is the size per pair of a broadcast reveal that follows another on its connection.
+	// The default is the uncoded size, which bounds that of every market.
+	CodedRevealBits int
 	// LossProbability is the chance that one transmission of a packet is lost. TCP repeats it after a timeout.
 	LossProbability float64
 	Costs           Costs

@@ -15,6 +15,8 @@ const (
 	idleTimeout = 5 * time.Second
 	// frameOverheadBytes approximates the length prefix and the TLS record of one message.
 	frameOverheadBytes = 26
+	// uncodedRevealBits is the size of a reveal per pair.
+	uncodedRevealBits = 57
 	// minRetransmissionMargin is what Linux adds to the round trip for TCP's first timeout.
 	minRetransmissionMargin = 200 * time.Millisecond
 )
@@ -40,6 +42,8 @@ type link struct {
 	isClosing bool
 	// isIntercepted means that Config.Intercept has delayed or dropped a packet in this direction.
 	isIntercepted bool
+	// hasReference means that a broadcast reveal has been sent on this connection.
+	hasReference bool
 }
 
 func (s *simulation) getDelay(from, to *node) time.Duration {
@@ -152,9 +156,18 @@ func (s *simulation) transmitMessage(n *node, recipients []int, message *wire.Me
 	s.checkMessageSize(n, message, byteCount)
 	s.result.Digest = mixValues(s.result.Digest, uint64(s.now), uint64(n.index<<32|byteCount))
 	for _, packet.To = range recipients {
-		if packet.To < firstNonMemberID {
-			s.sendPacket(n, n.routes[packet.To], packet, byteCount)
+		if packet.To >= firstNonMemberID {
+			continue
 		}
+		to, sentByteCount := n.routes[packet.To], byteCount
+		if end := &n.links[to.index]; s.config.CodedRevealBits != 0 && packet.Class == ClassReveal && len(recipients) > 1 {
+			if end.hasReference {
+				sentByteCount = byteCount * s.config.CodedRevealBits / uncodedRevealBits
+			}
+			end.hasReference = true
+			n.machine.RefundUplink(byteCount - sentByteCount)
+		}
+		s.sendPacket(n, to, packet, sentByteCount)
 	}
 }
 

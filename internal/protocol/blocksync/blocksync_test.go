@@ -58,7 +58,8 @@ func TestMemberIsServedBeforeNonMembersWithNewKeys(t *testing.T) {
 // The bulk requests have waited for minutes and the prober has used the most, so no ranking by age or use would let it pass.
 func TestProbeWaitsOnlyForOneProbeOfEachOtherMember(t *testing.T) {
 	const storedHeight, memberCount = 10_000, 31
-	m, server := newMembers(chaintest.NewBuilder(memberCount, 400, 1000).Tip.Committee), Server{StoredHeight: storedHeight}
+	m := newMembers(chaintest.NewBuilder(memberCount, 400, 1000).Tip.Committee)
+	server := Server{Period: time.Minute, StoredHeight: storedHeight}
 	newRequest := func(height uint64, request *wire.SyncRequest) *wire.Message {
 		return &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: request}}
 	}
@@ -131,7 +132,7 @@ func TestFetchingEndsWithTheTimeoutOfTheOnlyClaimant(t *testing.T) {
 
 func TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour(t *testing.T) {
 	const storedHeight = 20_000
-	m, server := newMembers(chaintest.NewBuilder(4, 400, 1000).Tip.Committee), Server{StoredHeight: storedHeight}
+	m, server := newMembers(chaintest.NewBuilder(4, 400, 1000).Tip.Committee), Server{Period: time.Minute, StoredHeight: storedHeight}
 	fetchRounds := func(firstHeight uint64) (isComplete bool) {
 		for height := firstHeight; height <= storedHeight; height += 200 {
 			server.Enqueue(m, m.Peers[1], &wire.Message{Height: height, Body: &wire.Message_SyncRequest{}})

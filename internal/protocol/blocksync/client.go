@@ -23,7 +23,17 @@ const (
 	transcriptHeights = 2 * 64
 	// fastRoundsPerUnit is the rate at which a peer is asked again. It exceeds that of probing, which faulty members can force anyway.
 	fastRoundsPerUnit = 16
+	// minJumpResultCount results are about one ResponseSize: verification.MinJumpRounds rounds of 400 pairs.
+	minJumpResultCount = 400 * verification.MinJumpRounds
+	// minLargeJumpRounds keeps a member that has missed only the rounds in progress from leaving a gap.
+	minLargeJumpRounds = 4
 )
+
+// GetMinJumpRounds returns the lag from which a member takes the newest round first. A round of 4,000 pairs fills a response
+// while a round is in progress, so each missed one costs a round trip, or after a miss a copy from a third of the members.
+func GetMinJumpRounds(pairCount int) uint64 {
+	return uint64(min(max(minJumpResultCount/max(pairCount, 1), minLargeJumpRounds), verification.MinJumpRounds))
+}
 
 // Client requests the rounds after the tip: many from one random peer that claims them, again from the same
 // while it is fast, and after one miss a single round from members of more than W/3 at once.

@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -46,7 +47,7 @@ func TestResponseIsNoLargerThanItsCharge(t *testing.T) {
 			history.rounds = append(history.rounds, round)
 			history.transcripts = append(history.transcripts, transcript)
 		}
-		server := Server{StoredHeight: history.LatestHeight(), IsRoundInProgress: true}
+		server := Server{Period: time.Minute, StoredHeight: history.LatestHeight(), IsRoundInProgress: true}
 		server.ObserveCommittee(history.Tip.Committee)
 
 		for _, body := range []*wire.SyncRequest{{}, {WithTranscripts: true}, {IsRepair: true}, {IsProbe: true, WithTranscripts: true}} {

@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,7 +24,7 @@ func TestLargeTranscriptsOfOldRoundsAreOmittedDuringARound(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMembers(chaintest.NewBuilder(4, testCase.pairCount, 1000).Tip.Committee)
-			server := Server{StoredHeight: storedHeight, IsRoundInProgress: testCase.isRoundInProgress}
+			server := Server{Period: 30 * time.Second, StoredHeight: storedHeight, IsRoundInProgress: testCase.isRoundInProgress}
 			server.Enqueue(m, m.Peers[1], newSyncRequest(testCase.height, &wire.SyncRequest{WithTranscripts: true}))
 
 			jobs := releaseJobs(m, &server)
@@ -36,11 +37,34 @@ func TestLargeTranscriptsOfOldRoundsAreOmittedDuringARound(t *testing.T) {
 
 func TestStalledRoundAllowsLargeResponsesWithoutLargeTranscripts(t *testing.T) {
 	m := newMembers(chaintest.NewBuilder(4, 4000, 1000).Tip.Committee)
-	server := Server{StoredHeight: 200, IsRoundInProgress: true, IsRoundStalled: true}
+	server := Server{Period: 30 * time.Second, StoredHeight: 200, IsRoundInProgress: true, IsRoundStalled: true}
 	server.Enqueue(m, m.Peers[1], newSyncRequest(100, &wire.SyncRequest{WithTranscripts: true}))
 
 	jobs := releaseJobs(m, &server)
 	require.Len(t, jobs, 1)
 	require.Equal(t, ResponseSize, jobs[0].TargetSize)
 	require.False(t, jobs[0].Message.GetSyncRequest().GetWithTranscripts())
+}
+
+// A standby requests each round as soon as it is published.
+func TestNewestTranscriptIsOmittedIfItExceedsItsShareOfThePeriod(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		pairCount          int
+		period             time.Duration
+		expectsTranscripts bool
+	}{
+		"400 pairs at 1 s":    {400, time.Second, true},
+		"2,000 pairs at 1 s":  {2000, time.Second, false},
+		"2,000 pairs at 30 s": {2000, 30 * time.Second, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMembers(chaintest.NewBuilder(120, testCase.pairCount, 1000).Tip.Committee)
+			server := Server{Period: testCase.period, StoredHeight: 200}
+			server.Enqueue(m, m.Peers[1], newSyncRequest(200, &wire.SyncRequest{WithTranscripts: true}))
+
+			jobs := releaseJobs(m, &server)
+			require.Len(t, jobs, 1)
+			require.Equal(t, testCase.expectsTranscripts, jobs[0].Message.GetSyncRequest().GetWithTranscripts())
+		})
+	}
 }

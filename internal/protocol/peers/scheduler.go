@@ -164,6 +164,9 @@ func (t *Table) Charge(size int) {
 	t.idleAt = max(t.idleAt, t.clock.Now) + time.Duration(size)*time.Second/UplinkRate
 }
 
+// Refund takes size bytes of the last step off the backlog. A coded reveal has about a sixth of the size that was charged.
+func (t *Table) Refund(size int) { t.idleAt -= time.Duration(size) * time.Second / UplinkRate }
+
 // ReleaseTransfers sends transfers until the backlog reaches maxBacklog, and schedules a step for the rest.
 // It follows the own messages of a step.
 func (t *Table) ReleaseTransfers() {

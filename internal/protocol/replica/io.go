@@ -30,6 +30,9 @@ type Machine interface {
 	AcceptDataLoss(committeeHash chain.Hash)
 	// ReceiveGatewayAnswer handles an answer to Output.GatewayRequest.
 	ReceiveGatewayAnswer(now Instant, answer *blocksync.GatewayAnswer)
+	// RefundUplink reports that the transport has sent the messages of the last Output in savedSize fewer bytes than their encoding has.
+	// It needs no Advance.
+	RefundUplink(savedSize int)
 	// Advance must follow every batch of inputs, and be called again by Output.WakeAt.
 	Advance(now Instant) *Output
 	Status() Status

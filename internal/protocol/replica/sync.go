@@ -98,7 +98,8 @@ func (r *Replica) getJumpRanges() (ordinary, fallback verification.JumpRange) {
 		return ordinary, fallback
 	}
 	checkpointHeight := r.config.Checkpoint.GetHeight(&r.tip)
-	return verification.NewJumpRange(r.storedHeight, checkpointHeight, cmp.Or(r.config.MinJumpRounds, verification.MinJumpRounds)),
+	minJumpRounds := cmp.Or(r.config.MinJumpRounds, blocksync.GetMinJumpRounds(len(r.tip.Committee.Pairs)))
+	return verification.NewJumpRange(r.storedHeight, checkpointHeight, minJumpRounds),
 		verification.NewFallbackRange(r.storedHeight, checkpointHeight)
 }
 
