@@ -22,3 +22,5 @@ To price A it must wait until 19.5 s after the sample. In B that is 4.5 s after 
 A is beyond the budget. The cutoff is the latest one that keeps the deadline of B, which leaves 6.5 s here.
 
 A [model-made review](../review-pacing-clock.md#the-proofs-of-assumptions) found that this proof holds in part: run B is beyond the budget too, so the proof shows a trade-off between two runs that no guarantee covers.
+
+**With the [time budget](../time-budget.md)** the choice stays the same: the deadline wins. That entry has an option that would price this test's run, and why it was not built.

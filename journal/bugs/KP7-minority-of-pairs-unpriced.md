@@ -1,6 +1,6 @@
 # KP7: faulty members unprice up to half of the pairs while a needed member is slow
 
-- **State:** partly fixed. Faulty members can still leave up to half of the pairs without a price while a needed member is over 3 s late; at periods below 11 s or with 4,000 pairs, while it is late at all.
+- **State:** partly fixed. Faulty members can still leave up to half of the pairs without a price while a needed member is over a quarter of the period late in every round, or later than the time budget allows.
 - **Found by:** a reviewer of the protocol (a model)
 - **Test:** `TestMinorityOfPairsWaitsForALateCommit`, `TestMinorityOfPairsWaitsForAMemberWithSlowLinks`, `TestLateEntriesForAThinPairCannotCauseAMissedDeadline`, and the expected failure `TestKnownSlowMemberLeavesAMinorityOfPairsUnpriced` (`internal/protocol/scenarios/inclusion`)
 
@@ -30,3 +30,6 @@ Until the late entry arrives, the others have the same inputs in both. B is with
 The pair grace is shorter than that time, most of all at short periods, and that difference stays open.
 
 A [model-made review](../review-pacing-clock.md#the-proofs-of-assumptions) found that this proof holds.
+
+**Later.** With the [time budget](../time-budget.md), the wait exists at every period, and covers 7.5 s instead of 3 s at 30 s. The expected failure's commit, 6 s late, now counts
+(`TestMinorityOfPairsWaitsForACommitThatIsAFifthOfAPeriodLate`). The expected failure now has one that is 9 s late.

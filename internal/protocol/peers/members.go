@@ -70,9 +70,9 @@ func (m *Members) GetRevealTransferTime() time.Duration {
 	return m.Timing.GetRevealTransferTime(len(m.Peers), len(m.Committee.Pairs))
 }
 
-// GetMaxPairGrace returns Timing.GetMaxPairGrace for this committee.
-func (m *Members) GetMaxPairGrace() time.Duration {
-	return m.Timing.GetMaxPairGrace(len(m.Peers), len(m.Committee.Pairs))
+// GetPairWaitLimit returns Timing.GetPairWaitLimit for this committee.
+func (m *Members) GetPairWaitLimit(isSeal bool) time.Duration {
+	return m.Timing.GetPairWaitLimit(isSeal, len(m.Peers), len(m.Committee.Pairs))
 }
 
 // GetStallTimeout returns Timing.GetSlowestRound for this committee, and at least chain.MinDeadline.

@@ -135,8 +135,9 @@ func (r *Replica) freezeOrRepairEntries(h *height) {
 
 	// Announcers of a third include a timely honest member, whose set has every timely entry. The further entries of a
 	// member that freezes after them would reach the others as they vote for the union, and split that view.
-	// extraGrace is for a slow member, which the only honest announcer may not await.
-	if extraGrace == 0 && h.exchange.HasTimelyAnnouncer() {
+	// The only honest announcer may not have awaited a slow member that gets extraGrace, or that a pair needs.
+	canUseUnion := extraGrace == 0 && h.exchange.HasTimelyAnnouncer() && h.pool.Members.Contains(h.exchange.Announced)
+	if canUseUnion && !r.isUnionLosingPair(h, awaited) {
 		isFrozen := h.freeze(h.exchange.Announced, round.FreezeAnnounced)
 		if isFrozen {
 			return
@@ -144,6 +145,7 @@ func (r *Replica) freezeOrRepairEntries(h *height) {
 	}
 
 	reason := h.collector.FindFreezeReason(h.startAt, extraGrace, awaited)
+	r.waitQuota.Record(r.config.Genesis, h.number, h.collector.Wait)
 	// Until the parent is published, a longer wait for enough reveals delays nothing.
 	if reason == "" || reason == round.FreezeCutoff && h.pool.IsAwaitingParent() {
 		r.clock.SetOnce(&h.dueAt)
@@ -180,35 +182,4 @@ func (r *Replica) findAwaitedMembers(h *height) chain.Bitmap {
 	return awaited.Union(r.members.Select(func(p *peers.Peer) bool {
 		return p.IsConnected && p.Incarnation < r.tip.Incarnation && p.Status.GetSigning().GetFence() < r.tip.Incarnation
 	}))
-}
-
-// getExtraGrace returns how much longer than the grace interval the missing entries of awaited members get.
-func (r *Replica) getExtraGrace(h *height, awaited chain.Bitmap) time.Duration {
-	switch {
-	// Only a certificate starts a view before the own freeze. Honest members of more than W/3 have then frozen, and the inclusion
-	// rule protects every entry that all of them awaited. Waiting longer would let them raise the view, and so the timeouts.
-	case h.agreement.View() > 0:
-		return 0
-	case h.pool.IsSeal():
-		return r.getCommitGrace(awaited.Subtract(h.pool.Members))
-	case h.collector.IsAnyPairPending(awaited):
-		return r.pairLosses.GetRevealGrace(r.members.GetMaxPairGrace())
-	default:
-		return 0
-	}
-}
-
-// getCommitGrace returns the extra grace that the recent rounds give the commits of missing.
-func (r *Replica) getCommitGrace(missing chain.Bitmap) time.Duration {
-	exclusionGrace := r.exclusions.GetExtraGrace(r.config.Genesis.Deadline(), r.members.Committee, missing)
-	return max(exclusionGrace, r.pairLosses.GetCommitGrace(r.members.GetMaxPairGrace()))
-}
-
-// observeEntryDelay records an entry message of member if h lacks its entry, unless no extra grace would have covered it.
-// The entry is not verified: a faulty member could as well send a valid one.
-func (r *Replica) observeEntryDelay(h *height, member int) {
-	delay := r.clock.Now - h.startAt
-	if h.startAt != 0 && !h.pool.Members.Has(member) && delay <= r.members.Timing.Grace+r.members.GetMaxPairGrace() {
-		r.pairLosses.ObserveEntry(h.number+h.number%heightsPerRound, delay)
-	}
 }

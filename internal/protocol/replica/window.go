@@ -148,6 +148,7 @@ func (r *Replica) enterPriceHeight(s *slot, seal *chain.Seal) {
 	parent := s.seal
 	h := r.newHeight(parent.number + 1)
 	h.round = seal.Round
+	h.sealStartAt = parent.startAt
 	h.dueAt = parent.revealedAt + r.members.GetRevealTransferTime()
 	// After a closure, missing reveals can be requested only now.
 	h.startAt = max(h.dueAt, r.clock.Now-r.members.Timing.MinGrace)

@@ -24,6 +24,8 @@ type Collector struct {
 	SealWait time.Duration
 	// ParentRound is that of the parent of a price height, once it is published.
 	ParentRound uint64
+	// Wait is the extra grace that the last call of FindFreezeReason has granted, as far as it is used or still ahead.
+	Wait Wait
 
 	members *peers.Members
 	pool    *pool.Pool
@@ -69,6 +71,7 @@ func (c *Collector) GetGraceEnd(startAt time.Duration) time.Duration {
 // FindFreezeReason returns the reason to freeze now, or "". awaited members get the grace interval and extraGrace.
 func (c *Collector) FindFreezeReason(startAt, extraGrace time.Duration, awaited chain.Bitmap) string {
 	c.addArrivals()
+	c.Wait.EndAt = min(c.Wait.EndAt, c.members.Clock.Now)
 	// A seal needs a quorum of commits. A price block may have fewer reveals, and then has no prices.
 	if c.pool.IsSeal() && !c.pool.HasQuorum() {
 		return ""
@@ -82,18 +85,36 @@ func (c *Collector) FindFreezeReason(startAt, extraGrace time.Duration, awaited 
 	if c.pool.Members.Contains(awaited) {
 		return FreezeComplete
 	}
-	graceEnd := max(c.GetGraceEnd(startAt), startAt+c.findFarthestGrace(awaited))
-	// A minority of the pairs must not delay the round beyond the cutoff, which ends the wait for a majority.
-	if !c.pool.IsSeal() {
-		extraGrace = min(extraGrace, max(cutoffAt-graceEnd, 0))
+	graceEnd := c.FindAwaitedGraceEnd(startAt, awaited)
+	if extraGrace > 0 {
+		c.Wait = Wait{graceEnd, graceEnd + extraGrace}
 	}
 	return c.freezeAt(graceEnd+extraGrace, FreezeGrace)
+}
+
+// FindAwaitedGraceEnd returns GetGraceEnd, extended for the missing members of awaited that are far away. Extra grace counts from it.
+func (c *Collector) FindAwaitedGraceEnd(startAt time.Duration, awaited chain.Bitmap) time.Duration {
+	return max(c.GetGraceEnd(startAt), startAt+c.findFarthestGrace(awaited))
 }
 
 // IsAnyPairPending reports whether the missing reveals of awaited members could give another pair a price.
 func (c *Collector) IsAnyPairPending(awaited chain.Bitmap) bool {
 	c.addArrivals()
 	return c.coverage.isAnyPending(c.members.Committee.SumWeights(awaited.Subtract(c.pool.Members)))
+}
+
+// CanLosePair reports whether a set of only the reveals of members leaves a pair without a price that the other held or awaited
+// reveals could give it.
+func (c *Collector) CanLosePair(members, awaited chain.Bitmap) bool {
+	if c.pool.IsSeal() {
+		return false
+	}
+	c.addArrivals()
+	coverage := c.coverage.clone()
+	for member := range c.pool.Members.Subtract(members).All() {
+		coverage.removeReveal(c.pool.GetEntry(member).Reveal)
+	}
+	return coverage.isAnyPending(c.members.Committee.SumWeights(awaited.Union(c.pool.Members).Subtract(members)))
 }
 
 // freezeAt returns reason from the time at on, and schedules a step for that time.

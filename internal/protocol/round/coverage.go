@@ -1,6 +1,10 @@
 package round
 
-import "github.com/pico-markets/oracle/chain"
+import (
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+)
 
 // pairCoverage sums, for each pair, the weight of the reveals that price it.
 type pairCoverage struct {
@@ -22,6 +26,21 @@ func (c *pairCoverage) addReveal(reveal *chain.Reveal) {
 			c.abstainedWeights[pair] += weight
 		}
 	}
+}
+
+// removeReveal undoes addReveal.
+func (c *pairCoverage) removeReveal(reveal *chain.Reveal) {
+	weight := c.committee.Members[reveal.Member].Weight
+	c.revealedWeight -= weight
+	for pair, price := range reveal.Prices {
+		if price == chain.NoPrice {
+			c.abstainedWeights[pair] -= weight
+		}
+	}
+}
+
+func (c *pairCoverage) clone() *pairCoverage {
+	return &pairCoverage{committee: c.committee, revealedWeight: c.revealedWeight, abstainedWeights: slices.Clone(c.abstainedWeights)}
 }
 
 func newTranscriptCoverage(committee *chain.Committee, transcript *chain.Transcript) *pairCoverage {

@@ -332,6 +332,11 @@ func (p *Pacer) getTick(member int) uint64 {
 // GetCollectionStart returns a time that every timely member's sample follows by one delay at most.
 func (p *Pacer) GetCollectionStart() time.Duration { return p.tickQuorumAt + p.members.Timing.Lead }
 
+// GetDueTime returns when round was due on the pacing clock, or on a slower honest clock that is proven.
+func (p *Pacer) GetDueTime(round uint64, wall time.Time) time.Duration {
+	return p.toMonotonic(round, wall) + max(p.delay, p.clocks.findProvenLag(0))
+}
+
 // GetScheduledStart returns when the own clock reaches the sample time of round, or 0 if that is over a period away.
 // Such a slow clock must not hold back every round.
 func (p *Pacer) GetScheduledStart(round uint64, wall time.Time) time.Duration {

@@ -8,7 +8,7 @@ import (
 )
 
 // PairLossHistory lists the recent rounds in which a minority of the pairs needed the uncounted members. Unlike an exclusion, that
-// also happens within budget, to a pair that some honest members abstain on. So Timing.GetMaxPairGrace bounds the resulting wait.
+// also happens within budget, to a pair that some honest members abstain on. So WaitQuota bounds the resulting wait.
 type PairLossHistory struct {
 	// delays holds, by price height, how late the entries of those rounds arrived.
 	delays map[uint64]time.Duration
@@ -64,8 +64,12 @@ func (h *PairLossHistory) GetCommitGrace(limit time.Duration) time.Duration {
 	return h.GetRevealGrace(limit)
 }
 
-// GetRevealGrace returns how much longer the missing reveals that a pair needs are awaited.
+// GetRevealGrace returns how much longer the missing reveals that a pair needs are awaited. That is all of limit,
+// unless a recent round has lost a pair: a member that never reveals must not cost limit in every round.
 func (h *PairLossHistory) GetRevealGrace(limit time.Duration) time.Duration {
+	if len(h.delays) == 0 {
+		return limit
+	}
 	var maxDelay time.Duration
 	for _, delay := range h.delays {
 		maxDelay = max(maxDelay, delay)

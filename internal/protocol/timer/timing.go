@@ -36,6 +36,9 @@ const (
 	includedResponseTime = time.Second
 	// votingUnitCount units cover the tick quorum of a round, and the votes of its price height on the slow path.
 	votingUnitCount = 4
+	// Under attack, priceUnitCount units cover a price height from its freeze, with three failed views.
+	// sealUnitCount more cover the votes on the seal and the grace interval of the reveals.
+	priceUnitCount, sealUnitCount = 10, 4
 	// viewsPerBackoff exceeds the usual run of faulty leaders, which longer timeouts would only reward.
 	viewsPerBackoff = 5
 	maxBackoffShift = 4
@@ -80,6 +83,8 @@ type Timing struct {
 	// Cutoff ends the wait for entries that most prices depend on. At a 30 s period it outlasts a pause of 12 s,
 	// and leaves 2.5 s for the votes if the clocks are 15 s behind.
 	Cutoff time.Duration
+	// Budget runs from the start of a round, and covers all its waits and votes. It is the part of the deadline that a slow clock leaves.
+	Budget time.Duration
 	// Overdue is when a missing entry is probably lost: one delay after the start.
 	Overdue time.Duration
 	// Idle is a gap between entries which shows that the own link has delivered what it had queued.
@@ -114,6 +119,7 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 		Announcement:    11 * unit / 16,
 		Union:           9 * unit / 8,
 		Cutoff:          max(5*deadline/12, 4*unit),
+		Budget:          max(deadline/2, chain.MinDeadline),
 		Overdue:         unit / 2,
 		Idle:            unit / 8,
 		Retransmission:  max(time.Second, 4*unit),
@@ -121,10 +127,10 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 	}
 }
 
-// GetCutoff returns Cutoff, shortened so that the seal, the wait for reveals and the votes fit in the half period that a slow
-// clock leaves. A seal that took over a quarter period was stalled, and leaves the returning members the rest.
+// GetCutoff returns Cutoff, shortened so that the seal, the wait for reveals and the votes fit in Budget.
+// A seal that took over a quarter period was stalled, and leaves the returning members the rest.
 func (t Timing) GetCutoff(sealDuration time.Duration) time.Duration {
-	remainingTime := max(t.deadline/2, chain.MinDeadline) - min(sealDuration, t.deadline/4) - votingUnitCount*t.Unit
+	remainingTime := t.Budget - min(sealDuration, t.deadline/4) - votingUnitCount*t.Unit
 	return min(t.Cutoff, max(remainingTime, votingUnitCount*t.Unit))
 }
 
@@ -139,11 +145,19 @@ func (t Timing) GetWithheldTransferTime(memberCount, pairCount int) time.Duratio
 	return min(withheldTransferCount*t.GetRevealTransferTime(memberCount, pairCount), t.deadline/4)
 }
 
-// GetMaxPairGrace bounds a height's further wait for entries that a minority of the pairs needs. The waits of both heights and
-// the slowest round under attack fit in the half period that a slow clock leaves, so it is zero for short periods and large rounds.
-func (t Timing) GetMaxPairGrace(memberCount, pairCount int) time.Duration {
-	return min(max(t.deadline/2-t.GetSlowestRound(memberCount, pairCount), 0)/2, t.deadline/10)
+// GetPairWaitLimit returns how long after the start of its round a height stops waiting for entries that a minority of the pairs
+// needs. That can happen within the fault budget, so the rest of Budget covers the remaining steps under attack.
+func (t Timing) GetPairWaitLimit(isSeal bool, memberCount, pairCount int) time.Duration {
+	limit := t.GetExclusionWaitLimit() - withheldTransferCount*t.GetRevealTransferTime(memberCount, pairCount)
+	if isSeal {
+		limit -= sealUnitCount * t.Unit
+	}
+	return limit
 }
+
+// GetExclusionWaitLimit is GetPairWaitLimit for the commits that most pairs have needed. A round without them is of no use,
+// so it reserves less.
+func (t Timing) GetExclusionWaitLimit() time.Duration { return t.Budget - priceUnitCount*t.Unit }
 
 // GetSlowestRound returns a time that is longer than any round under attack.
 func (t Timing) GetSlowestRound(memberCount, pairCount int) time.Duration {

@@ -18,11 +18,14 @@ func TestCatchUpTimeGrowsOnlyForLargeRounds(t *testing.T) {
 	require.Equal(t, period/2, timing.GetCatchUpTime(memberCount, 16000))
 }
 
-func TestPairGraceUsesOnlySpareTime(t *testing.T) {
+func TestPairWaitLimitLeavesTimeForTheRemainingSteps(t *testing.T) {
 	const memberCount = 120
 	timing := NewTiming(30*time.Second, 0, memberCount)
+	require.InDelta(t, 10.8, timing.GetPairWaitLimit(true, memberCount, 400).Seconds(), 0.5)
+	require.InDelta(t, 11.9, timing.GetPairWaitLimit(false, memberCount, 400).Seconds(), 0.5)
+	require.Less(t, timing.GetPairWaitLimit(false, memberCount, 4000), timing.GetPairWaitLimit(false, memberCount, 400))
 
-	require.Equal(t, 3*time.Second, timing.GetMaxPairGrace(memberCount, 400))
-	require.Zero(t, timing.GetMaxPairGrace(memberCount, 4000))
-	require.Zero(t, NewTiming(10*time.Second, 0, memberCount).GetMaxPairGrace(memberCount, 400))
+	timing = NewTiming(time.Second, 0, memberCount)
+	require.InDelta(t, 0.85, timing.GetPairWaitLimit(true, memberCount, 400).Seconds(), 0.5)
+	require.InDelta(t, 1.9, timing.GetPairWaitLimit(false, memberCount, 400).Seconds(), 0.5)
 }

@@ -63,12 +63,21 @@ func TestMinorityOfPairsWaitsForAMemberWithSlowLinks(t *testing.T) {
 	}
 }
 
-// Pair 0 has no price in any round. checkMinorityIsPriced bounds the bug: the other pair is priced, and no round waits in vain.
-func TestKnownSlowMemberLeavesAMinorityOfPairsUnpriced(t *testing.T) {
+func newLaterCommitAbstention(delayFactor time.Duration) *sim.Config {
 	config := newMinorityAbstention()
 	getDelay := config.Intercept
-	config.Intercept = func(packet sim.Packet) time.Duration { return 2 * getDelay(packet) }
-	knownbug.ExpectFailure(t, "KP7", checkMinorityIsPriced(t, config))
+	config.Intercept = func(packet sim.Packet) time.Duration { return delayFactor * getDelay(packet) }
+	return config
+}
+
+func TestMinorityOfPairsWaitsForACommitThatIsAFifthOfAPeriodLate(t *testing.T) {
+	require.NoError(t, checkMinorityIsPriced(t, newLaterCommitAbstention(2)))
+}
+
+// The commit is 9 s late, which exceeds the quota but not the budget. Pair 0 has no price in any round.
+// checkMinorityIsPriced bounds the bug: the other pair is priced, and no round waits in vain.
+func TestKnownSlowMemberLeavesAMinorityOfPairsUnpriced(t *testing.T) {
+	knownbug.ExpectFailure(t, "KP7", checkMinorityIsPriced(t, newLaterCommitAbstention(3)))
 }
 
 // Three of ten members have no source for pair 0. Another member stalls for 500 ms in each round, and no member is Byzantine.

@@ -117,22 +117,10 @@ func TestRotationOf40MembersOf120LosesNoRoundAtOneSecond(t *testing.T) {
 }
 
 // In this seed, exclusions make each seal wait 1.25 s for a faulty member, and an epoch lasts 1 s.
-func TestKnownWaitsForCommitsBuildABacklogInShortEpochs(t *testing.T) {
+func TestWaitsForCommitsBuildNoBacklogInShortEpochs(t *testing.T) {
 	t.Parallel()
 	config := sim.GenerateWithPeriod(71305, 5, 500*time.Millisecond)
-	result, err := sim.Run(config)
-	require.NoError(t, err)
-	var violation error
-	if result.Violation != nil {
-		require.Contains(t, []sim.Invariant{sim.InvariantInclusion, sim.InvariantDeadline}, result.Violation.Invariant)
-		violation = result.Violation
-	}
-	knownbug.ExpectFailure(t, "CO312", violation)
-
-	// The run ends at its first violation, so a second one measures the damage.
-	config.Liveness = sim.LivenessNone
-	unpricedRounds := scenarios.ListUnpricedRounds(scenarios.RunAttack(t, &config))
-	knownbug.ExpectAtMost(t, "CO312", "the number of rounds without prices", len(unpricedRounds), 2)
+	scenarios.RunAttack(t, &config)
 }
 
 // The first committee's clocks are 15 s ahead. Its members tick the next round as they publish the handover, and the new members
