@@ -262,6 +262,38 @@ func TestSDKsAgreeOnEveryRelationOfTwoChains(t *testing.T) {
 	knownbug.ExpectAtMost(t, "KN10", "the number of wrong relations", knownCount, 5)
 }
 
+// The reader's chain restarts in round 200, and the served one in round 220 from a round of an earlier restart.
+func TestSDKsAgreeOnTheRangeOfARestartFromAnEarlierIncarnation(t *testing.T) {
+	t.Parallel()
+	var cases []agreementCase
+	var answers [][]string
+	for _, test := range []struct {
+		trusted, served string
+		firstRound      uint64
+	}{
+		{"rrrr", "R", 3},
+		{"rrrr", "rRrrr", 4},
+		{"rrrr", "rUr", 3},
+		{"rrrr", "rRRr", 4},
+		{"hrr", "hRr", buildChain("h").Tip.Header.Round + 1},
+		{"rrrr", "rr", 5},
+		// The checkpoint does not show that both chains contain restart 20.
+		{"rRrr", "rRr", 4},
+		// After four restarts, the range starts with the committee's term.
+		{"rrrr", "rRRR", 4},
+		{"rrrr", "rRRRR", 1},
+	} {
+		served := buildChain(test.served).AddRestart(220, true)
+		name := fmt.Sprintf("checkpoint %q, served %q", test.trusted, test.served)
+		shared := newAgreementCase(t, name, buildChain(test.trusted).AddRestart(200, true), served, startNode(t, served).URL,
+			question{Kind: "latest"})
+		cases, answers = append(cases, shared), append(answers, answerInGo(t, shared))
+		expected := fmt.Sprintf("224 after restart 220 has dropped rounds %d to 204", test.firstRound)
+		assert.Equal(t, expected, answers[len(answers)-1][0], name)
+	}
+	requireAgreement(t, cases, answers)
+}
+
 func TestSDKsAgreeWithTheAPIOnRandomQuestions(t *testing.T) {
 	t.Parallel()
 	var cases []agreementCase

@@ -166,7 +166,8 @@ func (s *checkpointSaver) compareOtherWriter(ctx context.Context) (result compar
 	ctx, cancel = context.WithTimeout(ctx, c.options.RequestTimeout)
 	defer cancel()
 	result.truncation, err = failover.Hedge(ctx, endpoints, 0, func(ctx context.Context, e *apiclient.Client) (*TruncatedError, error) {
-		return c.trust.FindTruncation(ctx, c.newSource(e), &earlier.Header, later.GetCertifiedHeader())
+		truncations, err := c.trust.FindTruncation(ctx, c.newSource(e), &earlier.Header, later.GetCertifiedHeader())
+		return truncations.Merge(), err
 	})
 	return result, err
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // truncatingNetwork is a chain that can return to an earlier round, and a host that follows it.
@@ -254,21 +253,34 @@ func TestAuditRefusesADroppedRoundAndAcceptsAnOrphanAfterAHandover(t *testing.T)
 }
 
 // The reader's chain has rounds 3 to 6. The served one continues a restart from round 2, which the reader's chain had abandoned.
-func TestKnownRestartFromAnAbandonedIncarnationNarrowsTheRange(t *testing.T) {
+func TestRestartFromAnAbandonedIncarnationReportsTheRoundsThatItHadDropped(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		options, served := newOptionsWithCheckpoint(t, buildChain("rrrr").AddRestart(40, true)), buildChain("R").AddRestart(60, true)
 		options.OnTruncation = func(*client.TruncatedError) {}
 		oracle := newMemoryClient(t, served, options, newMemoryHost(served))
 		requireLatestRound(t, oracle, 64)
-		truncation := oracle.GetTruncation()
-		require.NotNil(t, truncation)
-		require.EqualValues(t, 44, truncation.LostRound)
-		var violation error
-		if truncation.BaseRound > 2 {
-			violation = fmt.Errorf("BaseRound is %d, expected 2", truncation.BaseRound)
-		}
-		knownbug.ExpectFailure(t, "CL751", violation)
-		knownbug.ExpectAtMost(t, "CL751", "BaseRound", truncation.BaseRound, 20)
+		require.Equal(t, &client.TruncatedError{BaseRound: 2, Restart: 60, LostRound: 44}, oracle.GetTruncation())
+
+		require.NoError(t, oracle.AcknowledgeTruncation(60))
+		subscription := oracle.Subscribe(t.Context(), 1)
+		defer subscription.Close()
+		requireRoundsFrom(t, served, subscription, 1)
+	})
+}
+
+// Both chains contain restart 20, which only a process that has followed it can know.
+func TestTruncationEndsAtARestartThatTheClientHasFollowed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		followed, served := buildChain("rRr").AddRestart(40, true), buildChain("rRr").AddRestart(60, true)
+		current := newMemoryHost(followed)
+		options := newOptionsWithCheckpoint(t, buildChain("rR"))
+		options.OnTruncation = func(*client.TruncatedError) {}
+		oracle := newMemoryClient(t, served, options, func(r *http.Request) (*http.Response, error) { return current(r) })
+		requireAuthenticPrice(t, followed, oracle, pastReads["round"], 44)
+		current = newMemoryHost(served)
+		requireLatestRound(t, oracle, 64)
+		require.Equal(t, &client.TruncatedError{BaseRound: 21, Restart: 60, LostRound: 44}, oracle.GetTruncation())
 	})
 }

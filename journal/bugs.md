@@ -61,7 +61,6 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [DA600](bugs/DA600-dashboard.md) | The dashboard showed an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | partly fixed. DA603, DA604 and two parts of DA606 remain | `sdk/typescript/test/dashboard/missing-data.test.ts`, with expected failures for DA603, DA604 and DA606 |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check obeys a ban, but keeps `min_interval` apart from the running feed. | `TestKnownProbeIgnoresTheMinIntervalOfTheRunningFeed` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
-| [CL751](bugs/CL751-abandoned-incarnation-narrows-truncation.md) | A restart from an abandoned incarnation drops rounds below the reported range | open | `TestKnownRestartFromAnAbandonedIncarnationNarrowsTheRange` (`client`) |
 | [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | open. Dating quotes by the members' clock was not built. It would help a single slow member, but not if most of the weight is slow. | the expected failure `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. The last vendor of a rate is fixed, and the known seed of two frozen rates passes. Busy books that follow two frozen rates still outvote the right vendor. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`) |
 | [KE13](bugs/KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | partly fixed. It remains if every upstream lags and misreports the members' clock. The deleted wait of 30 s after each start closed that case. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`) |
@@ -127,6 +126,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [KN6](bugs/KN6-empty-node-needs-a-pruned-round.md) | An empty node could not start if every peer had pruned round 1, or the round of its checkpoint | fixed | `TestEmptyStoreStartsAfterACheckpointThatEverySourceHasPruned` (`internal/historysync`), `TestEmptyMemberStartsAtTheOldestRoundOfItsPeers` (`internal/node`) |
 | [CO606](bugs/CO606-stale-seal-ballot-stops-validators.md) | One faulty member stopped every honest validator, and erased a transcript | fixed | `TestCompleteBlockOfAStaleSealIsNoBallot` (`internal/protocol/restart`) |
 | [CO603b](bugs/CO603b-served-rounds-become-skipped.md) | A restart on a handover proved served rounds `skipped` (also KN2) | fixed | `TestRoundsBeforeTheRestartOfAnUncertifiedHandoverAreUnknown` (`internal/protocol/replica`), `TestUncertifiedHandoverFencesTheNextCommitteeUntilItsRestart` (`internal/protocol/signing`) |
+| [CL751](bugs/CL751-abandoned-incarnation-narrows-truncation.md) | A restart from an abandoned incarnation drops rounds below the reported range | fixed | `TestRestartFromAnAbandonedIncarnationReportsTheRoundsThatItHadDropped`, `TestSDKsAgreeOnTheRangeOfARestartFromAnEarlierIncarnation` (`client`) |
 | [CO600b](bugs/CO600b-restarts-around-a-handover-halt.md) | Two power losses around a handover halted a quorum with intact disks | fixed | `TestRestartOfTheNextCommitteeOutlastsAPowerLoss` (`internal/protocol/replica`) |
 | [CO607](bugs/CO607-unlinked-restart-proof-blocks-sync.md) | One proof of a restart stopped a member's catch-up, and the quorum halted | fixed | `TestProofOfARestartWithAnUnlinkedBaseStopsNoCatchUp` (`internal/protocol/replica`) |
 | [CO611](bugs/CO611-earlier-restart-is-ignored.md) | After rollbacks to different snapshots, an intact validator stayed on a dropped branch | fixed | `TestIntactMemberFollowsAnEarlierRestartToTheBaseOfALaterOne` (`internal/protocol/replica`) |

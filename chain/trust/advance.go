@@ -15,6 +15,8 @@ type Advance struct {
 	From, To *Checkpoint
 	// handovers begin the terms that To adds.
 	handovers []*chain.CertifiedHeader
+	// truncations have dropped the header of From, or are nil.
+	truncations TruncationSet
 }
 
 // GetFirstRound returns the round from which on the handovers need a comparison.

@@ -70,10 +70,10 @@ func (v *Verifier) proveAncestor(
 	return false, v.reportConflict(ctx, source, root, conflict)
 }
 
-// proveDescendant returns the checkpoint of the last of the linked headers, whose round is above that of root.
+// proveDescendant returns the advance to the last of the linked headers, whose round is above that of root.
 func (v *Verifier) proveDescendant(
 	ctx context.Context, source Source, root *Checkpoint, headers []*chain.CertifiedHeader, window *chain.HistoryWindow,
-) (*Checkpoint, error) {
+) (*Advance, error) {
 	last := headers[len(headers)-1]
 	advance, err := v.prepareAdvance(ctx, source, root, last)
 	if err != nil {
@@ -87,15 +87,16 @@ func (v *Verifier) proveDescendant(
 
 	relation, err := v.findRootAncestry(ctx, source, root, headers, window)
 	if err == nil && !relation.isAncestor {
-		advance.To.Truncation, err = v.FindTruncation(ctx, source, &root.Header, last)
-		if err == nil && advance.To.Truncation == nil {
+		advance.truncations, err = v.FindTruncation(ctx, source, &root.Header, last)
+		advance.To.Truncation = advance.truncations.Merge()
+		if err == nil && advance.truncations == nil {
 			err = v.RaiseFork(ctx, source, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *last, Proof: relation.proof})
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return advance.To, proveHandovers(ctx, source, &last.Header, advance.handovers)
+	return advance, proveHandovers(ctx, source, &last.Header, advance.handovers)
 }
 
 // findRootAncestry proves whether the last of the linked headers descends from root.

@@ -85,10 +85,11 @@ func (v *Verifier) FindFork(ctx context.Context, source Source, headers ...*chai
 	return nil
 }
 
-// FindTruncation takes the certified header later. It returns the restart that has dropped trusted from its chain, or nil.
+// FindTruncation takes the certified header later. It returns the restart that has dropped trusted from its chain,
+// and then the earlier restarts that may have dropped ancestors of trusted. It returns nil if no restart has dropped trusted.
 func (v *Verifier) FindTruncation(
 	ctx context.Context, source Source, trusted *chain.Header, later *chain.CertifiedHeader,
-) (*TruncatedError, error) {
+) (TruncationSet, error) {
 	first := later
 	if later.Supersedes(trusted) && later.PreviousRound >= trusted.Round {
 		var err error
@@ -109,40 +110,42 @@ func (v *Verifier) FindTruncation(
 		}
 	}
 	truncation := NewTruncation(trusted, first)
-	if truncation == nil || truncation.BaseRound == 0 || first.PreviousHash == trusted.PreviousHash {
-		return truncation, nil
+	if truncation == nil {
+		return nil, nil
 	}
-	return truncation, cmp.Or(v.compareBase(ctx, source, trusted, first, truncation), ctx.Err())
+	truncations, err := v.followRestarts(ctx, source, trusted, first, *truncation)
+	return truncations, cmp.Or(err, ctx.Err())
 }
 
 // compareBase checks that the parent of first, from which a restart continues, is also an ancestor of the dropped header lost.
 // It raises the fork alarm if the reader knows another header in its place, and otherwise may widen truncation.
+// It returns that parent, or nil if source withholds it.
 func (v *Verifier) compareBase(
 	ctx context.Context, source Source, lost *chain.Header, first *chain.CertifiedHeader, truncation *TruncatedError,
-) error {
+) (*chain.CertifiedHeader, error) {
 	base, _ := source.GetFirstHeader(ctx, truncation.BaseRound)
 	own, isKnown := v.checkpointHeaders.Get(first.Height - 2)
 	switch root := v.GetCheckpoint(); {
 	case base == nil || base.Hash() != first.PreviousHash:
-		return nil
+		return nil, nil
 	case base.Certificate.Kind == chain.Restart:
 		// It may be a rival of the reader's round with that number, and its results are unknown in any case.
 		truncation.BaseRound = base.PreviousRound
-		return nil
+		return base, nil
 	case lost.Supersedes(&base.Header):
-		return nil // The later restart has returned to a round that an earlier one had dropped.
+		return base, nil // The later restart may have returned to a round that an earlier one had dropped.
 	case !isKnown && root.Header.Hash() == lost.Hash():
 		own = *root.GetCertifiedHeader()
 	case !isKnown:
-		return nil
+		return base, nil
 	}
 	if chain.CheckSameChain(&own.Header, &base.Header) == nil {
-		return nil
+		return base, nil
 	}
 	if err := v.VerifyCertificate(ctx, source, base); err != nil {
-		return err
+		return nil, err
 	}
-	return v.RaiseFork(ctx, source, &ForkError{Trusted: own, Conflicting: *base})
+	return nil, v.RaiseFork(ctx, source, &ForkError{Trusted: own, Conflicting: *base})
 }
 
 // NewTruncation returns the restart that has dropped lost, if the verified header first follows that restart, or replaces lost

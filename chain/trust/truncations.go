@@ -26,6 +26,14 @@ func (s TruncationSet) Add(truncations ...TruncatedError) TruncationSet {
 	return s
 }
 
+// Merge returns the smallest truncation that covers s, or nil if s is empty.
+func (s TruncationSet) Merge() (merged *TruncatedError) {
+	for _, truncation := range s {
+		merged = MergeTruncations(merged, &truncation)
+	}
+	return merged
+}
+
 // MergeUncovered returns the smallest truncation that includes each of truncations that s does not cover, or nil. They may be nil.
 // With the set of acknowledgements, this is the one rule for the truncation of a checkpoint, in memory and in a file.
 func (s TruncationSet) MergeUncovered(truncations ...*TruncatedError) (merged *TruncatedError) {
@@ -66,13 +74,17 @@ func (l *TruncationLog) IsDropped(round uint64) bool {
 func (v *Verifier) GetTruncationLog() *TruncationLog { return v.truncations.Load() }
 
 // logTruncation requires the mutex, and accepts nil. It returns the checkpoint's truncation with proven.
-func (v *Verifier) logTruncation(proven *TruncatedError) *TruncatedError {
+func (v *Verifier) logTruncation(proven TruncationSet) *TruncatedError {
 	log := *v.GetTruncationLog()
-	if proven != nil && !slices.Contains(log.Proven, *proven) {
-		log.Proven = append(slices.Clip(log.Proven), *proven)
+	for _, truncation := range proven {
+		if !slices.Contains(log.Proven, truncation) {
+			log.Proven = append(slices.Clip(log.Proven), truncation)
+		}
+	}
+	if len(proven) > 0 {
 		v.truncations.Store(&log)
 	}
-	return log.Acknowledged.MergeUncovered(v.GetCheckpoint().Truncation, proven)
+	return log.Acknowledged.MergeUncovered(v.GetCheckpoint().Truncation, proven.Merge())
 }
 
 // storeTruncation requires the mutex.
@@ -83,11 +95,11 @@ func (v *Verifier) storeTruncation(truncation *TruncatedError) {
 	}
 }
 
-// RecordTruncation adds a truncation that the caller has proven to the checkpoint, unless it was acknowledged.
-func (v *Verifier) RecordTruncation(truncation *TruncatedError) {
+// RecordTruncation adds a result of FindTruncation to the checkpoint, unless it was acknowledged.
+func (v *Verifier) RecordTruncation(truncations TruncationSet) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.storeTruncation(v.logTruncation(truncation))
+	v.storeTruncation(v.logTruncation(truncations))
 }
 
 // ImportTruncations adds the acknowledgements and the truncations of other processes. Each truncation may be nil.

@@ -78,6 +78,8 @@ type Verifier struct {
 	format1Headers *lru.Cache[uint64, chain.CertifiedHeader]
 	// checkpointHeaders holds the earlier checkpoints of the current chain by height.
 	checkpointHeaders *lru.Cache[uint64, chain.CertifiedHeader]
+	// earlierIncarnations maps an incarnation to an earlier one of its chain.
+	earlierIncarnations *lru.Cache[uint64, uint64]
 	// linkedHeaders holds the hashes that LinkFormat1Headers has proven.
 	linkedHeaders sync.Map
 }
@@ -102,6 +104,7 @@ func NewVerifier(options Options) *Verifier {
 	v.ancestors, _ = lru.New[ancestorKey, struct{}](cachedHeaderCount)
 	v.format1Headers, _ = lru.New[uint64, chain.CertifiedHeader](cachedHeaderCount)
 	v.checkpointHeaders, _ = lru.New[uint64, chain.CertifiedHeader](cachedHeaderCount)
+	v.earlierIncarnations, _ = lru.New[uint64, uint64](cachedHeaderCount)
 	v.truncations.Store(&TruncationLog{})
 	v.storeCheckpoint(*options.Root)
 	return v
@@ -208,21 +211,22 @@ func (v *Verifier) verifyLastHeader(
 ) (root *Checkpoint, needsCertificate bool, err error) {
 	last := headers[len(headers)-1]
 	for root = v.GetCheckpoint(); last.Round > root.Header.Round; root = v.GetCheckpoint() {
-		next, err := v.proveDescendant(ctx, source, root, headers, attachments.Window)
+		advance, err := v.proveDescendant(ctx, source, root, headers, attachments.Window)
 		if err != nil {
 			return nil, false, err
 		}
 		// Nodes serve their newest certified round as the latest one, which must not look like a replay.
-		if last.Certificate.Kind == chain.Restart || v.replaceCheckpoint(root, *next) {
-			return next, true, nil
+		if last.Certificate.Kind == chain.Restart || v.replaceCheckpoint(advance) {
+			return advance.To, true, nil
 		}
 	}
 	needsCertificate, err = v.proveAncestor(ctx, source, root, last, attachments)
 	return root, needsCertificate, err
 }
 
-// replaceCheckpoint stores next, unless a concurrent call has advanced the checkpoint beyond root.
-func (v *Verifier) replaceCheckpoint(root *Checkpoint, next Checkpoint) (isReplaced bool) {
+// replaceCheckpoint stores advance.To, unless a concurrent call has advanced the checkpoint beyond advance.From.
+func (v *Verifier) replaceCheckpoint(advance *Advance) (isReplaced bool) {
+	root, next := advance.From, *advance.To
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.GetCheckpoint().Header.Round != root.Header.Round {
@@ -231,12 +235,15 @@ func (v *Verifier) replaceCheckpoint(root *Checkpoint, next Checkpoint) (isRepla
 	if next.Header.FormatVersion == chain.Format1 {
 		v.format1Headers.Add(next.Header.Height, *next.GetCertifiedHeader())
 	}
-	if next.Truncation != nil {
+	if advance.truncations != nil {
 		v.checkpointHeaders.Purge()
 	} else if root.Header.Round > 0 {
 		v.checkpointHeaders.Add(root.Header.Height, *root.GetCertifiedHeader())
+		if next.Header.Incarnation > root.Header.Incarnation {
+			v.earlierIncarnations.Add(next.Header.Incarnation, root.Header.Incarnation)
+		}
 	}
-	next.Truncation = v.logTruncation(next.Truncation)
+	next.Truncation = v.logTruncation(advance.truncations)
 	v.storeCheckpoint(next)
 	return true
 }

@@ -11,4 +11,6 @@ If it is certified, both SDKs raise the fork alarm when it contradicts the check
 
 **Open.** A process that starts from a checkpoint, or that has skipped the base's height, still reports a truncation. A checkpoint holds only the root of its history, and no endpoint proves a leaf under a dropped header.
 A frontier in the checkpoint would not suffice, because the base usually lies inside one of its peaks. Orphans do not help, because a node of the other branch never had those rounds. The fix to try is to store the last leaves with each checkpoint.
+That needs a new key, which programs of 0.3.0 refuse in a shared file, and covers only a base among those leaves. [CL751](CL751-abandoned-incarnation-narrows-truncation.md) needed none, because it has no fork.
+Its wider range does not help here: every ordinary truncation would have to start with the committee's term.
 By reading, an uncertified rival base that is a handover still raises the fork alarm, and not a truncation.

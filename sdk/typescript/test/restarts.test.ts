@@ -146,6 +146,25 @@ test("an uncertified base that replaces the verified round is a truncation", { t
   }
 });
 
+test("a truncation ends at a restart that the client has followed", async (context) => {
+  const extendByRestart = (incarnation: number) => [
+    ...restartedChain,
+    ...extendChain(getItem(restartedChain, -1), firstCommittee, [[incarnation, { header: { incarnation } }], [incarnation + 1]]),
+  ];
+  const rounds = [...restartedChain];
+  const url = await startMockNode(context, rounds);
+  const options = { now: () => getItem(rounds, -1).timestamp_ms };
+  const { client } = createClient([url], options);
+  await client.getRound(14);
+  rounds.splice(0, Infinity, ...extendByRestart(20));
+  await client.getRound(21);
+  const resumed = createClient([url], { ...options, checkpoint: client.exportCheckpoint() }).client;
+
+  rounds.splice(0, Infinity, ...extendByRestart(30));
+  await assert.rejects(client.getRound(30), { code: "truncated", baseRound: 14, restart: 30 });
+  await assert.rejects(resumed.getRound(30), { code: "truncated", baseRound: 2, restart: 30 });
+});
+
 test("a truncation is recognized across a later handover", async (context) => {
   const handover = signRound(base, 9, firstCommittee, { ...restart, next: secondCommittee });
   const url = await startMockNode(context, [handover, ...extendChain(handover, secondCommittee, listRounds(10, 14))]);

@@ -26,6 +26,8 @@ import { CertificateVerifier } from "./certificates.js";
 import { type EndpointSet, requestFromAny } from "./hedging.js";
 import { RetirementCheck } from "./retirement.js";
 
+/** Bounds the requests for one truncation. */
+const MAX_FOLLOWED_RESTARTS = 4;
 const OTHER_LEAF_REASON = "the history of the higher one lacks the lower one";
 
 /** An unverified header. That of a latest value can carry the last leaves of its history. */
@@ -362,24 +364,49 @@ export class Verifier {
   }
 
   /**
-   * A base without its own certificate may be a rival of the client's round with that number, so it counts as dropped too.
-   * Throws ForkError if the base is certified, and the client knows another header in its place.
+   * Incarnations certify disjoint ranges of rounds, so the chains of `lost` and `first` agree up to a base whose incarnation both
+   * contain. The range therefore includes each earlier restart that the chain of `lost` may lack.
    */
   async #createTruncation(lost: TrustedHeader, first: TrustedHeader, restart: number, source: Source): Promise<TruncatedError> {
+    const termStart = this.trust.terms.at(-1)?.first_round ?? 1;
+    let child: TrustedHeader | undefined = first;
+    for (let count = 1; child !== undefined; count++) {
+      const from = child.previous_round;
+      if (from === 0 || child.previous_hash === lost.previous_hash) return new TruncatedError(from, restart, lost.round);
+      const base = await this.#readBase(lost, child, source);
+      const isShared =
+        lost.incarnation <= from ||
+        from < termStart ||
+        (base !== undefined && (base.incarnation < termStart || this.trust.hasIncarnation(lost, base.incarnation)));
+      // A base without its own certificate may be a rival of the client's round with that number, so it counts as dropped too.
+      if (isShared) return new TruncatedError(base && isUncertified(base) ? base.previous_round : from, restart, lost.round);
+      child =
+        base && count < MAX_FOLLOWED_RESTARTS
+          ? await this.#readFirstHeader(base.incarnation, new Anchor(base), source).catch(ignoreEndpointError)
+          : undefined;
+      source.signal?.throwIfAborted();
+    }
+    return new TruncatedError(termStart - 1, restart, lost.round);
+  }
+
+  /**
+   * Returns the parent of `first`, unless the endpoint withholds it.
+   * Throws ForkError if that parent is certified, and the client knows another header in its place.
+   */
+  async #readBase(lost: TrustedHeader, first: TrustedHeader, source: Source): Promise<CertifiedHeader | undefined> {
     const { previous_round: from, previous_hash: hash } = first;
-    const base =
-      from > 0 && hash !== lost.previous_hash
-        ? await routes.fetchFirstHeader(source, { from, pairs: this.probePairs, proof: "true" }).catch(ignoreEndpointError)
-        : undefined;
+    const base = await routes
+      .fetchFirstHeader(source, { from, pairs: this.probePairs, proof: "true" })
+      .catch(ignoreEndpointError);
     source.signal?.throwIfAborted();
-    if (base?.hash !== hash || hashHeader(base) !== hash) return new TruncatedError(from, restart, lost.round);
-    if (isUncertified(base)) return new TruncatedError(base.previous_round, restart, lost.round);
+    if (base?.hash !== hash || hashHeader(base) !== hash) return undefined;
+    if (isUncertified(base)) return base;
 
     const { anchor } = this.trust;
     const leaf = anchor.header === lost ? anchor.findLeaf(getLeafIndex(base)) : undefined;
     const reason = findContradiction(lost, base) ?? (leaf && !matchLeaf(base, leaf) ? OTHER_LEAF_REASON : undefined);
     // A later restart may return to a round that an earlier one had dropped.
-    if (reason === undefined || lost.incarnation > base.round) return new TruncatedError(from, restart, lost.round);
+    if (reason === undefined || lost.incarnation > base.round) return base;
     await this.certificates.verifyFinal(base, source);
     return this.trust.raiseFork(lost, base, reason);
   }

@@ -59,6 +59,8 @@ export class TrustState {
   /** No round is verified before its sample time, so the network's time is at least this far ahead of the monotonic clock. */
   #minClockOffsetMs = -Infinity;
   #fork: ForkError | undefined;
+  /** Maps an incarnation to an earlier one of its chain. */
+  readonly #earlierIncarnations = new Map<number, number>();
   /** The last truncation that this process has verified. Whatever was verified before it changed may be outside the chain. */
   lastTruncation: TruncatedError | undefined;
   unacknowledgedTruncation: TruncatedError | undefined;
@@ -187,6 +189,13 @@ export class TrustState {
     return this.terms.some((term) => term.follows_base === true && term.first_round === round + 1);
   }
 
+  /** Reports whether this process has seen that the chain of `header` contains the earlier `incarnation`. */
+  hasIncarnation(header: Header, incarnation: number): boolean {
+    let current = header.incarnation;
+    while (current > incarnation) current = this.#earlierIncarnations.get(current) ?? 0;
+    return current === incarnation;
+  }
+
   /** Reports whether a loaded committee shows that `pair` was listed in `round` or earlier. */
   wasListed(pair: string, round: number): boolean {
     return this.terms.some((term) => {
@@ -201,6 +210,8 @@ export class TrustState {
    */
   advanceTo(next: Anchor, terms: readonly Term[], truncation?: TruncatedError): void {
     this.checkUsable();
+    if (truncation === undefined && next.header.incarnation > this.newestHeader.incarnation)
+      this.#earlierIncarnations.set(next.header.incarnation, this.newestHeader.incarnation);
     this.anchor = truncation === undefined ? this.anchor.extendTo(next) : next;
     [this.terms, this.unconfirmedTermIndex] = [terms, undefined];
     const { round } = next.header;
