@@ -51,16 +51,18 @@ func (t *Table) NewMembers(committee *chain.Committee, key chain.MemberKey, peri
 }
 
 // Measure updates Timing and ByDistance. While honest members are a quorum, faulty ones can raise
-// the round trip only to an honest member's.
+// the round trip only to an honest member's, or to the floor of a global network.
 func (m *Members) Measure() {
 	var roundTrips []chain.Weighted[time.Duration]
+	var farthestRoundTrip time.Duration
 	for member, p := range m.Peers {
 		if p.IsConnected || member == m.Self {
 			roundTrips = append(roundTrips, chain.Weighted[time.Duration]{Value: p.RoundTrip, Weight: m.GetWeight(member)})
+			farthestRoundTrip = max(farthestRoundTrip, min(p.MinRoundTrip, p.RoundTrip))
 		}
 	}
 	if roundTrip, hasQuorum := chain.FindWeightedQuantile(roundTrips, m.Committee.IsQuorum); hasQuorum {
-		m.Timing = timer.NewTiming(m.period, roundTrip, len(m.Peers))
+		m.Timing = timer.NewTiming(m.period, max(roundTrip, timer.GetRoundTripFloor(m.period, farthestRoundTrip)), len(m.Peers))
 	}
 	slices.SortStableFunc(m.ByDistance, func(a, b int) int { return cmp.Compare(m.Peers[a].MinRoundTrip, m.Peers[b].MinRoundTrip) })
 }

@@ -96,12 +96,17 @@ type Timing struct {
 	deadline time.Duration
 }
 
+// GetRoundTripFloor returns the least round trip that Timing.Unit covers. It is below minRoundTrip only in a local network
+// with a short period. No two members are farther apart than twice farthestRoundTrip, which is that to the farthest member.
+func GetRoundTripFloor(period, farthestRoundTrip time.Duration) time.Duration {
+	return min(minRoundTrip, max(period/2, 2*farthestRoundTrip))
+}
+
 // NewTiming derives the intervals from the round trip within which a quorum answers.
 func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 	members, deadline := time.Duration(memberCount), max(period, chain.MinDeadline)
-	// Only a local network can run at a period below 2 * minRoundTrip.
 	margin := baseMargin + marginPerMember*members
-	unit := min(max(roundTrip, min(minRoundTrip, period/2)), maxRoundTrip) + margin
+	unit := min(max(roundTrip, GetRoundTripFloor(period, 0)), maxRoundTrip) + margin
 	// The round after a handover starts late if rounds overlap, so it has less than its deadline.
 	maxCatchUp := max(period/2, deadline/4)
 	return Timing{
