@@ -91,7 +91,7 @@ type Table struct {
 	List []*Peer
 	// Claims encloses those of List.
 	Claims ClaimBounds
-	// Version rises with each change of a peer's connection or status.
+	// Version rises with each change of a peer's connection, status or WallOrigin.
 	Version     uint64
 	clock       *timer.Clock
 	reportDrop  func(reason string)

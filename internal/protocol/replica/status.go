@@ -65,7 +65,6 @@ func (r *Replica) hasSigningStatusChanged() bool {
 
 func (r *Replica) receiveStatus(p *peers.Peer, message *wire.Message) {
 	p.Status = message.GetStatus()
-	r.peers.Version++
 	r.recordClockReading(p, p.Status.GetWallTimeMs())
 	// Across incarnations, only a dropped handover is a fork.
 	if message.GetIncarnation() == r.tip.Incarnation || r.tip.Header.IsHandover() {
@@ -78,6 +77,7 @@ func (r *Replica) recordClockReading(p *peers.Peer, wallTimeMs int64) {
 	oneWayDelay := min(p.MinRoundTrip, p.RoundTrip) / 2
 	p.WallOrigin = time.UnixMilli(wallTimeMs).Add(oneWayDelay - r.clock.Now - r.clockOrigin)
 	p.ProvenLag = min(p.ProvenLag, p.GetClaimedLag(&r.clock))
+	r.peers.Version++
 	r.peers.Claims.ObserveStatus(p)
 }
 

@@ -24,6 +24,20 @@ type clocks struct {
 	// origin is the own WallOrigin as of the last step of the replica. It last moved by minRelevantLag at steppedAt.
 	origin    time.Time
 	steppedAt time.Duration
+	claimed   claimedLag
+}
+
+// claimedLag is the last quantile that findClaimedLag has computed, with its inputs.
+type claimedLag struct {
+	lag     time.Duration
+	members *peers.Members
+	version uint64
+	origin  time.Time
+}
+
+// isWithinUnit reports whether the quantile is still at most Timing.Unit. While no claim changes, it rises at most as the own clock does.
+func (l *claimedLag) isWithinUnit(m *peers.Members) bool {
+	return l.members == m && l.version == m.Version && l.lag <= m.Timing.Unit-max(m.Clock.WallOrigin.Sub(l.origin), 0)
 }
 
 // requestProofs asks each peer of the mesh whose status shows a lag that it has not proven. With equal clocks it sends nothing.
@@ -61,7 +75,10 @@ func (c *clocks) getProofsDueTime() time.Duration {
 // findClaimedLag returns the lag of the latest time that the clocks of a quorum have reached, by their statuses. Honest clocks of
 // more than W/3 have reached that time. Without the statuses of a quorum, it returns 0 and false.
 func (c *clocks) findClaimedLag() (_ time.Duration, hasQuorum bool) {
-	var lags []chain.Weighted[time.Duration]
+	if c.claimed.isWithinUnit(c.members) {
+		return 0, true
+	}
+	lags := make([]chain.Weighted[time.Duration], 0, len(c.members.Peers))
 	for member, p := range c.members.Peers {
 		if member == c.members.Self {
 			lags = append(lags, chain.Weighted[time.Duration]{Weight: c.members.GetWeight(member)})
@@ -73,6 +90,7 @@ func (c *clocks) findClaimedLag() (_ time.Duration, hasQuorum bool) {
 	if !hasQuorum {
 		return 0, false
 	}
+	c.claimed = claimedLag{lag: lag, members: c.members, version: c.members.Version, origin: c.members.Clock.WallOrigin}
 	// One unit covers the error of a status's estimated delay.
 	return max(lag-c.members.Timing.Unit, 0), true
 }

@@ -119,6 +119,7 @@ type Requester struct {
 	// hasTimeoutFired means that the present stall is counted there.
 	timeoutCounts   map[int]int
 	hasTimeoutFired bool
+	tally           requestTally
 }
 
 // Clock gives a Requester the round numbers of the wall clock.
@@ -148,11 +149,11 @@ func (r *Requester) Advance(s Situation, clock Clock) uint64 {
 	}
 
 	r.requestIfStalled(s, clock)
-	if amplified := r.findRequested(s, s.Members.Committee.ExceedsThird); minRestart <= amplified && amplified <= clock.Horizon {
+	if amplified := r.tally.update(s, r.Requested).amplified; minRestart <= amplified && amplified <= clock.Horizon {
 		r.raiseRequest(s, amplified)
 	}
 
-	restart := r.findRequested(s, s.Members.Committee.IsQuorum)
+	restart := r.tally.update(s, r.Requested).quorum
 	if restart < minRestart || restart > clock.Horizon || s.Lag.IsHandoverProven {
 		r.quorumAt = 0
 		return 0
@@ -269,27 +270,6 @@ func (r *Requester) hasTimedOut(s Situation, clock Clock, fenced chain.Bitmap) b
 	}
 	r.hasTimeoutFired = true
 	return true
-}
-
-// findRequested returns the highest restart that members of a weight that isEnough accepts have reached, or 0.
-func (r *Requester) findRequested(s Situation, isEnough func(weight uint64) bool) uint64 {
-	var requests []chain.Weighted[int64]
-	for member := range s.Members.Peers {
-		status := s.getStatus(member)
-		requested := status.GetRequestedRestart()
-		if member == s.Members.Self {
-			requested = r.Requested
-		}
-		// Negated rounds sort from the highest.
-		if reached := min(max(requested, status.GetEnteredRestart()), chain.MaxRound); reached != 0 {
-			requests = append(requests, chain.Weighted[int64]{Value: -int64(reached), Weight: s.Members.GetWeight(member)})
-		}
-	}
-	negated, isFound := chain.FindWeightedQuantile(requests, isEnough)
-	if !isFound {
-		return 0
-	}
-	return uint64(-negated)
 }
 
 // GetFetchDeadline returns until when the entered restart waits for the proof of a higher entry. Each fetched round extends it.
