@@ -50,6 +50,7 @@ func (r *Replica) announceStatus() {
 	r.roles = broadcast.ElectRoles(r.members, r.members.FindResponsive(r.getParentRound(r.getNewestSlot().seal)))
 	message := r.newStatus()
 	r.announced = message.GetStatus()
+	r.roundAnnouncementAt = 0
 	r.peers.SendToConnected(message, func(*peers.Peer) bool { return true })
 }
 

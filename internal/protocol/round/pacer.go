@@ -329,6 +329,11 @@ func (p *Pacer) getTick(member int) uint64 {
 	return min(peer.Status.GetTick(), chain.MaxRound)
 }
 
+// GetNextTickTime returns when the pacing clock reaches the tick of the round after the own tick.
+func (p *Pacer) GetNextTickTime(wall time.Time) time.Duration {
+	return p.toMonotonic(p.ownTick+1, wall.Add(-p.delay)) - p.members.Timing.Lead
+}
+
 // GetCollectionStart returns a time that every timely member's sample follows by one delay at most.
 func (p *Pacer) GetCollectionStart() time.Duration { return p.tickQuorumAt + p.members.Timing.Lead }
 
