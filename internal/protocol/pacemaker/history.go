@@ -1,6 +1,9 @@
 package pacemaker
 
-import "github.com/pico-markets/oracle/internal/protocol/wire"
+import (
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
 
 const (
 	// maxLedRoundSurplus bounds by how many the recent rounds in which both heights needed a leader outnumber the others.
@@ -10,7 +13,7 @@ const (
 	skipWindow = 1024
 )
 
-// History is what a member has learned from the earlier heights of its committee. The zero value is valid.
+// History is what a member has learned from the earlier heights. The zero value is valid.
 // Members whose histories differ lose one view per height at most.
 type History struct {
 	previousLeaders previousLeaders
@@ -23,6 +26,19 @@ type History struct {
 
 // skipsUnion reports whether unionView has failed so often that members leave it without a vote.
 func (h History) skipsUnion() bool { return h.ledRounds > maxLedRoundSurplus }
+
+// MoveTo returns h, which belongs to the committee previous, with the member indexes of next.
+// The round after a handover starts late, and has no time to find a leader and to try unionView again.
+func (h History) MoveTo(previous, next *chain.Committee) History {
+	leaders := h.previousLeaders.members
+	h.previousLeaders.members = nil
+	for _, leader := range leaders {
+		if member := next.FindMember(previous.Members[leader].PublicKey); member >= 0 {
+			h.previousLeaders.members = append(h.previousLeaders.members, member)
+		}
+	}
+	return h
+}
 
 // ExpectsLeader reports whether the next price height will probably need a leader, and so should not wait for its parent.
 func (h History) ExpectsLeader() bool { return h.skipsUnion() || h.wasPriceLed }
@@ -37,6 +53,9 @@ func (p *Pacemaker) GetNextHistory(decidedView uint32) History {
 	switch {
 	case p.Height%skipWindow == 0:
 		next.ledRounds = 0
+	// Beside a member that has proven faulty, slow links are not the likely cause.
+	case next.wasLed && (p.ExcludedMembers.Count() > 0 || p.Pool.HasEquivocator()):
+		next.ledRounds = maxLedRoundSurplus + 1
 	case !wire.IsSealHeight(p.Height) && !p.History.skipsUnion():
 		next.ledRounds = next.ledRounds.record(p.History.wasLed && next.wasLed, 1)
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
 )
 
 // decideHeights returns the History after one height per character of heights, from firstHeight on.
@@ -38,6 +40,27 @@ func TestUnionIsSkippedOnlyIfRoundsKeepNeedingTwoLeaders(t *testing.T) {
 	} {
 		require.Equal(t, isSkipped, decideHeights(1, heights).skipsUnion(), heights)
 	}
+}
+
+func TestOneLedHeightBesideAnExcludedMemberSkipsTheUnion(t *testing.T) {
+	p := newTestPacemaker(History{})
+	p.Height = 1
+	p.ExcludedMembers.Set(6)
+	require.False(t, p.GetNextHistory(unionView).skipsUnion())
+	require.True(t, p.GetNextHistory(FirstLedView).skipsUnion())
+}
+
+func TestHistoryFollowsItsLeadersToTheNextCommittee(t *testing.T) {
+	previous := getTestCommittee()
+	document := previous.CommitteeDocument
+	document.Members = previous.Members[2:]
+	next, err := chain.NewCommittee(document)
+	require.NoError(t, err)
+	history := newFullHistory()
+	history.ledRounds = maxLedRoundSurplus + 1
+	moved := history.MoveTo(previous, next)
+	require.Equal(t, []int{0, 1, 2}, moved.previousLeaders.members)
+	require.True(t, moved.skipsUnion())
 }
 
 func TestSkippingEndsAtTheSameHeightForAllMembers(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/pool"
 	"github.com/pico-markets/oracle/internal/protocol/timer"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
@@ -20,7 +21,7 @@ func newTestPacemaker(history History, leaders ...int) *Pacemaker {
 	committee := getTestCommittee()
 	clock := &timer.Clock{Now: time.Second}
 	members := peers.NewTable(clock, nil).NewMembers(committee, committee.Members[0].PublicKey, 30*time.Second)
-	p := New(Config{Members: members, History: history})
+	p := New(Config{Members: members, History: history, Pool: new(pool.Pool), ExcludedMembers: members.NewBitmap()})
 	for offset, leader := range leaders {
 		p.views[uint32(FirstLedView+offset)] = &viewState{election: election{winner: leader}, startAt: clock.Now}
 		p.proposals[leader].view = uint32(FirstLedView + offset)

@@ -79,6 +79,24 @@ func (p *Pacemaker) holdsEveryReveal() bool {
 	return committee.IsQuorum(committee.SumWeights(p.Exchange.Announcers) + p.Members.GetWeight(p.Members.Self))
 }
 
+// holdsEveryTimelySet reports whether this member's block contains the frozen set of every timely member, and of a quorum.
+// A member is not timely if it is excluded, or if its entry has missed this member's freeze.
+func (p *Pacemaker) holdsEveryTimelySet() bool {
+	// A member that has closed without a listed member refuses its commit, and the other notices may be in transit.
+	if p.Pool.Absences.Listed.Subtract(p.Pool.GetOmitted()).Intersect(p.Pool.Members).Count() > 0 {
+		return false
+	}
+	committee := p.Members.Committee
+	awaited := p.Agreement.Frozen().Members.Intersect(p.Members.Others).Subtract(p.ExcludedMembers)
+	isQuorum := committee.IsQuorum(committee.SumWeights(awaited) + p.Members.GetWeight(p.Members.Self))
+	return isQuorum && p.Exchange.HoldsSetsOf(awaited)
+}
+
+// isCollectionComplete reports whether a leader need not wait for getCollectionEnd.
+func (p *Pacemaker) isCollectionComplete() bool {
+	return p.holdsEveryReveal() || p.holdsEveryTimelySet()
+}
+
 // prepareNextView lets the next leader spread its block's reveals while the nullification is on its way.
 func (p *Pacemaker) prepareNextView() {
 	isLeaving := p.Agreement.HasVoted(p.view, chain.Nullify) && p.Agreement.Notarization() == nil
@@ -87,7 +105,7 @@ func (p *Pacemaker) prepareNextView() {
 	}
 	collectedAt := p.getCollectionEnd(p.view + 1)
 	p.Members.Clock.ScheduleAt(collectedAt)
-	if p.holdsEveryReveal() || p.Members.Clock.HasReached(collectedAt) && !p.isCollectingReveals(p.view+1) {
+	if p.isCollectionComplete() || p.Members.Clock.HasReached(collectedAt) && !p.isCollectingReveals(p.view+1) {
 		p.prepareBlock(p.view + 1)
 	}
 }
@@ -95,7 +113,7 @@ func (p *Pacemaker) prepareNextView() {
 // isCollectingReveals reports whether announced reveals are missing and still arriving at the leader of view. Their only holder
 // would refuse a block without them. The wait takes up to half of the transfer time that the view's timeouts include.
 func (p *Pacemaker) isCollectingReveals(view uint32) bool {
-	if p.Pool.IsSeal() || p.getView(view).prepared != nil || p.Pool.Members.Contains(p.Exchange.Announced) {
+	if p.Pool.IsSeal() || p.getView(view).prepared != nil || p.Pool.Members.Contains(p.Exchange.Announced) || p.holdsEveryTimelySet() {
 		return false
 	}
 	endAt := min(p.Exchange.FindIdleTime(), p.getCollectionEnd(view)+p.Members.GetRevealTransferTime()/2)
@@ -179,7 +197,7 @@ func (p *Pacemaker) proposeIfDue() {
 	}
 	startAt := p.getView(p.view).startAt
 	p.Members.Clock.ScheduleAt(startAt)
-	isCollected := p.Agreement.IsNullified(p.view-1) && p.holdsEveryReveal()
+	isCollected := p.Agreement.IsNullified(p.view-1) && p.isCollectionComplete()
 	if !p.Members.Clock.HasReached(startAt) && !p.isNotarizationLate() && !isCollected {
 		return
 	}

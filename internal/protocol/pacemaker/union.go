@@ -28,7 +28,7 @@ func (p *Pacemaker) notarizeFrozenSet() (hasVoted bool) {
 // findFrozenViewEnd returns when to nullify frozenView, which starts unionView.
 func (p *Pacemaker) findFrozenViewEnd() (endAt time.Duration, isKnown bool) {
 	// Without the parent there are no votes, and the announcements show whether those will differ.
-	if p.isAheadOfParent && p.Exchange.IsAnySetDifferent(p.Agreement.Frozen().Members, p.ExcludedMembers) {
+	if p.isAheadOfParent && p.Exchange.IsAnySetDifferent(p.Agreement.Frozen().Members) {
 		return p.Members.Clock.Now, true
 	}
 

@@ -13,6 +13,9 @@ func (p *Pool) GetWaived() chain.Bitmap { return p.equivocators.Union(p.Absences
 // GetOmitted returns the members for which a closed set may have no commit or another one. GetWaived contains them.
 func (p *Pool) GetOmitted() chain.Bitmap { return p.equivocators.Union(p.Absences.Absent) }
 
+// HasEquivocator reports whether a member has signed two conflicting commits.
+func (p *Pool) HasEquivocator() bool { return p.equivocators.Count() > 0 }
+
 // Omit returns members without omitted. If no quorum would remain, it returns all of members, since a seal needs one.
 func (p *Pool) Omit(members, omitted chain.Bitmap) chain.Bitmap {
 	committee := p.tip.Committee

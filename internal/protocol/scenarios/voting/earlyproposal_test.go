@@ -27,17 +27,19 @@ type earlyAnnouncementAttack struct {
 	reveals     map[int]*wire.Message
 	isAnnounced map[uint64]bool
 	hasRevealed bool
+	// delaysProposal makes the leader wait for the start of its view: one reveal and all announcements of the faulty members are withheld.
+	delaysProposal bool
 	// leader has proposed in the first led view of earlyAttackHeight, or is -1.
 	leader int
 }
 
-func newEarlyAnnouncementAttack(seed uint64) (*sim.Config, *earlyAnnouncementAttack) {
+func newEarlyAnnouncementAttack(seed uint64, distantDelay time.Duration) (*sim.Config, *earlyAnnouncementAttack) {
 	config, s := scenarios.NewAttack(10, 3)
 	a := &earlyAnnouncementAttack{Script: s, reveals: map[int]*wire.Message{}, isAnnounced: map[uint64]bool{}, leader: -1}
 	config.Seed, config.Rounds, config.ForgeRoundTrip = seed, earlyAttackRound, scenarios.ForgeZeroRoundTrip
 	config.GetDelay = func(from, to int) time.Duration {
 		if a.isDistant(from) != a.isDistant(to) {
-			return 92 * time.Millisecond
+			return distantDelay
 		}
 		return 5 * time.Millisecond
 	}
@@ -72,7 +74,9 @@ func (a *earlyAnnouncementAttack) answerMessage(from int, message *wire.Message)
 		a.Schedule(a.Now()+225*time.Millisecond, func() {
 			for _, node := range a.Faulty {
 				for to := range nearMemberCount {
-					a.Send(node, to, a.reveals[node])
+					if !a.delaysProposal || node != a.Faulty[0] {
+						a.Send(node, to, a.reveals[node])
+					}
 				}
 			}
 		})
@@ -84,8 +88,10 @@ func (a *earlyAnnouncementAttack) answerMessage(from int, message *wire.Message)
 			a.SendToHonest(node, a.SignVote(node, height, chain.Vote{Kind: chain.Nullify}))
 			if height == earlyAttackHeight {
 				empty := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: make(chain.Bitmap, len(message.GetFrozen().Members))}
-				a.SendToHonest(node, &wire.Message{Height: height, Body: &wire.Message_Frozen{Frozen: empty}},
-					a.SignVote(node, height, chain.Vote{Kind: chain.Nullify, View: 1}),
+				if !a.delaysProposal {
+					a.SendToHonest(node, &wire.Message{Height: height, Body: &wire.Message_Frozen{Frozen: empty}})
+				}
+				a.SendToHonest(node, a.SignVote(node, height, chain.Vote{Kind: chain.Nullify, View: 1}),
 					a.SignVote(node, height, chain.Vote{Kind: chain.Nullify, View: pacemaker.FirstLedView}))
 			}
 		}
@@ -94,9 +100,21 @@ func (a *earlyAnnouncementAttack) answerMessage(from int, message *wire.Message)
 
 func TestEarlyAnnouncementsCannotFailAnHonestLeader(t *testing.T) {
 	t.Parallel()
+	requireFirstLeaderSucceeds(t, 92*time.Millisecond, false)
+}
+
+// The votes of the distant members follow the proposal by a round trip of over 3T/4.
+func TestEarlyNullifyVotesCannotFailAnHonestLeader(t *testing.T) {
+	t.Parallel()
+	requireFirstLeaderSucceeds(t, 108*time.Millisecond, true)
+}
+
+func requireFirstLeaderSucceeds(t *testing.T, distantDelay time.Duration, delaysProposal bool) {
+	t.Helper()
 	nearLeaderCount := 0
 	for seed := range uint64(8) {
-		config, attack := newEarlyAnnouncementAttack(seed)
+		config, attack := newEarlyAnnouncementAttack(seed, distantDelay)
+		attack.delaysProposal = delaysProposal
 		published := scenarios.RunAttack(t, config).FindRound(earlyAttackRound)
 		t.Logf("seed %d: leader %d, view %d, price age %v", seed, attack.leader, published.Round.Certificate.View,
 			scenarios.GetPriceAge(published))
