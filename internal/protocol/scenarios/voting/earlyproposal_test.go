@@ -67,19 +67,21 @@ func (a *earlyAnnouncementAttack) isDistant(node int) bool {
 	return node >= nearMemberCount && !a.IsFaulty(node)
 }
 
+func (a *earlyAnnouncementAttack) revealToNearMembers() {
+	for _, node := range a.Faulty {
+		for to := range nearMemberCount {
+			if !a.delaysProposal || node != a.Faulty[0] {
+				a.Send(node, to, a.reveals[node])
+			}
+		}
+	}
+}
+
 func (a *earlyAnnouncementAttack) answerMessage(from int, message *wire.Message) {
 	switch height := message.Height; {
 	case height == earlyAttackHeight && message.GetEntry() != nil && !a.isDistant(from) && !a.hasRevealed:
 		a.hasRevealed = true
-		a.Schedule(a.Now()+225*time.Millisecond, func() {
-			for _, node := range a.Faulty {
-				for to := range nearMemberCount {
-					if !a.delaysProposal || node != a.Faulty[0] {
-						a.Send(node, to, a.reveals[node])
-					}
-				}
-			}
-		})
+		a.Schedule(a.Now()+225*time.Millisecond, a.revealToNearMembers)
 	case height == earlyAttackHeight && message.GetProposal().GetView() == pacemaker.FirstLedView:
 		a.leader = from
 	case message.GetFrozen() != nil && !a.isAnnounced[height]:
