@@ -14,6 +14,7 @@ func (f *Feed) runPoller(ctx context.Context, polled *source) {
 		startedAt, delay := f.claimPoll(polled)
 		if delay <= 0 {
 			f.pollSource(ctx, polled, startedAt)
+			f.prepareSampleIfDue()
 			continue
 		}
 		timer.Reset(delay)
@@ -72,6 +73,7 @@ func (f *Feed) getMaxPollInterval(polled *source) time.Duration {
 func (f *Feed) applyResponse(polled *source, startedAt time.Time) {
 	f.mutex.Lock()
 	maxPollInterval := f.getMaxPollInterval(polled)
+	f.responseCount++
 	f.mutex.Unlock()
 
 	received := &response{polled.entries, startedAt, time.Since(startedAt), polled.endpoint.cacheAge, polled.isStandbyPoll}

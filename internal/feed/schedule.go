@@ -8,6 +8,8 @@ import (
 const (
 	// maxQuietInterval after a sample is reserved for agreement, which needs the whole core.
 	maxQuietInterval = 600 * time.Millisecond
+	// largeQuietInterval replaces it if a round of a large feed is still open then. Polls of 20,000 quotes take a core for 40 ms.
+	largeQuietInterval = time.Second
 	// maxBaseLead is how long before the sample the final poll of an instant vendor starts.
 	maxBaseLead = 200 * time.Millisecond
 	// backupLead separates the backup poll from the final one.
@@ -33,6 +35,8 @@ type schedule struct {
 	isOverdue bool
 	// steppedAt is the end of the last poll that showed many steps. Only a poll that starts later can date an order after them.
 	steppedAt time.Time
+	// isLargeRoundOpen is true from a sample of at least minLargeInputCount quotes until its round is published.
+	isLargeRoundOpen bool
 }
 
 // pollHistory is the part of a source's state that determines its next poll.
@@ -57,8 +61,12 @@ func (s *schedule) getIdleInterval() time.Duration {
 	return min(s.window, s.period, defaultMaxResponseAge) / 3
 }
 
-func (s *schedule) getQuietEnd() time.Time {
-	return s.sampledAt.Add(min(maxQuietInterval, s.period*3/5))
+func (s *schedule) getQuietEnd(now time.Time) time.Time {
+	end := s.sampledAt.Add(min(maxQuietInterval, s.period*3/5))
+	if s.isLargeRoundOpen && !now.Before(end) {
+		return s.sampledAt.Add(largeQuietInterval)
+	}
+	return end
 }
 
 func (s *schedule) getLead(history *pollHistory) time.Duration {
@@ -124,7 +132,7 @@ func (s *schedule) findNextPoll(history *pollHistory, now time.Time) time.Time {
 	}
 	// An earlier poll must not make the rate limit or its own response delay the final one.
 	latest := final.Add(-max(spacing, history.latency))
-	candidates := []time.Time{getLater(s.expectedAt.Add(-s.window*9/10), s.getQuietEnd())}
+	candidates := []time.Time{getLater(s.expectedAt.Add(-s.window*9/10), s.getQuietEnd(now))}
 	if backup := final.Add(-max(backupLead, spacing, 2*history.latency)); backup.Sub(candidates[0]) > backupLead {
 		candidates = append(candidates, backup)
 	}
