@@ -15,7 +15,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [CO120](bugs/CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/protocol/scenarios/inclusion`) |
 | [CO300](overlap.md) | One Byzantine member of 5% slows a LAN | open. Each wait for a withheld entry lasts one unit, which has a floor of 220 ms. | None yet |
 | [CO312](bugs/CO312-waits-before-an-epoch-boundary.md) | Waits before each epoch boundary add up | partly fixed. Waits for commits no longer build a backlog. The last sample of an epoch can still be late. | `TestWaitsForCommitsBuildNoBacklogInShortEpochs`, and the expected failure `TestKnownEpochBoundaryDelaysASample` (`internal/protocol/scenarios/pacing`) |
-| [CO313](catch-up-without-rounds.md#what-remains) | A lagging node stays behind | partly fixed. A validator now continues after any rounds and restarts that every honest disk has lost. A gateway still waits if its upstreams have lost the hashes across a restart. Two cases of validators need a further restart or a crash during the jump. | `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`), and the expected failure `TestKnownGatewayStaysOnABranchWhoseRestartEveryUpstreamHasLost` (`internal/gateway`) |
+| [CO313](catch-up-without-rounds.md#what-remains) | A lagging node stays behind | partly fixed. Validators and gateways continue after any rounds and restarts that every honest disk has lost. By reading, a gateway still waits if it keeps none of its rounds, and two cases of validators need a further restart or a crash during the jump. | `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`), `TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost` (`internal/gateway`) |
 | [CO314](pacing-clock.md) | Late rounds at short periods | open. About one random seed in 1,500 with 5 members fails at 1 s or 500 ms: by KP15, by backlogs after a recovery, or by a fence that [outlasts a stall by a window](costs-of-a-start.md#the-untraced-seed-of-co314). | `oracle-sim trace 90227 --members 5 --period 1s` at efba6887, and `oracle-sim trace 6301233 --members 4 --period 500ms`, where clocks 29 s apart beside a faulty member unprice a round |
 | [CO316](cpu-per-round.md) | Rounds of 4,000 pairs back up on a saturated machine (also SC4) | partly fixed. With [packed reveals](reveals-on-disk.md), 120 validators of 4,000 pairs at 1 s keep up on one shared disk. A backlog still does not drain while an overload lasts. | `TestValidatorsThatStartTogetherSaveInDifferentRounds` (`internal/feed`), `TestPackedRevealsAreRestoredFromTheLogAndTheTranscript` (`internal/node`) |
 | [CO402](one-agreement.md) | An equivocation after a closure withdraws a commit, and only evidence records that, not the header | open. | `TestLeaderOmitsAnEquivocatorOnWhoseCommitsMembersHaveClosed` (`internal/protocol/scenarios/voting`) |
@@ -140,6 +140,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [HI601b](bugs/HI601b-gap-hides-stored-handovers.md) | A gap hid a stored handover, so no client could verify the fresh prices of that node (also OP600 and ST600) | fixed | `TestHandoverInAGapIsServedAfterAStoredOne` (`internal/historysync`) |
 | [OP611](bugs/OP611-restarts-before-the-checkpoint-are-not-served.md) | A node had no restart before its checkpoint or retention, so a truncated client got no latest price (the nodes' part of CL602) | fixed | `TestRestartsBeforeTheCheckpointAreBackfilledAndServed` (`internal/historysync`), `TestRetentionKeepsTheFirstHeaderOfEachRestart` (`internal/store`) |
 | [CO313b](bugs/CO313b-gateway-waits-below-a-gap.md) | A gateway stayed stale for up to 128 rounds below a gap of its upstream, and for good on a dropped branch | fixed | `TestGatewayJumpsOverTheFewRoundsThatItsUpstreamLacks`, `TestGatewayLeavesADroppedBranchBesideAnUpstreamThatStartedAfterTheRestart` (`internal/gateway`) |
+| [CO313c](bugs/CO313c-gateway-stays-on-a-dropped-branch.md) | A gateway stayed on a dropped branch if its upstreams had lost the restart, or pruned its committee's rounds | fixed | `TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost`, `TestGatewayLeavesADroppedBranchAfterItsCommitteeHasHandedOver` (`internal/gateway`) |
 | [CO601](bugs/CO601-old-disks-fork-beside-a-checkpoint-member.md) | Old disks forked the chain beside a connected member that knew of the handover (also OP607) | fixed | `TestProvenHandoverEndsAllRestartsOfItsCommittee` (`internal/protocol/replica`) |
 | [CO609](bugs/CO609-saved-addresses-are-not-dialed.md) | Old disks forked the chain, because they never dialed their saved addresses (also OP609) | fixed | `TestConnectedNodeDialsTheFormerPeersThatItNeeds` (`internal/p2p`) |
 | [CO602](bugs/CO602-restart-ignores-pending-members.md) | Old disks restarted before their handshakes with the pending members had ended | fixed | `TestLagProofsDelayARestartOnlyAsFarAsTheyProveALag`, `TestDiscoveryStartsAgainWithEachNewQuorum` (`internal/protocol/replica`) |

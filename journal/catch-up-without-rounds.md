@@ -47,7 +47,6 @@ So the seeds with a retention and overlapping rounds require only progress.
 
 These are listed as CO313. All need lost disks beyond the budget, or a short retention on every upstream.
 
-- A gateway jumps without a proof only within one incarnation. Across a restart it would hide its whole history, of which it may be the only holder, on the word of one upstream.
-- A gateway leaves a dropped branch only for a round of the committee that has restarted.
+- A gateway [now jumps across a restart too](bugs/CO313c-gateway-stays-on-a-dropped-branch.md), but only if it keeps a stored round below the jump.
 - By reading: if a further restart drops the very round to which a validator has jumped across an incarnation, its hidden older rounds become orphans.
 - By reading: a crash between a truncation of all stored rounds and the jump leaves an empty store, which needs a checkpoint on a network that is over 14 days old.

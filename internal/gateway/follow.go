@@ -94,7 +94,7 @@ func (g *gateway) prepareStream(ctx context.Context, u *upstream) error {
 	}
 	tip, jump := g.store.LatestHeader(), g.syncer.Jump
 	if !u.gapSince.IsZero() && u.gapHeight == tip.Height && tip.Height > 0 && time.Since(u.gapSince) >= gapTimeout {
-		jump = g.syncer.JumpOverGap
+		jump = g.syncer.JumpAcrossRestart
 	} else if g.genesis.RoundAt(g.now().UnixMilli()) < tip.Round+verification.MinJumpRounds {
 		return nil
 	}

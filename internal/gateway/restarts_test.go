@@ -1,15 +1,12 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,7 +15,6 @@ import (
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const baseRound = 6
@@ -251,24 +247,61 @@ func TestGatewayLeavesADroppedBranchBesideAnUpstreamThatStartedAfterTheRestart(t
 }
 
 // The upstream has neither the restart nor any hash before its first round, as after the loss of every disk that held them.
-func TestKnownGatewayStaysOnABranchWhoseRestartEveryUpstreamHasLost(t *testing.T) {
+func TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost(t *testing.T) {
 	t.Parallel()
-	dropped := newNetwork(20)
-	restarted := copyPrefix(dropped).AddRestart(30, true)
-	upstreamURL, replace := startReplaceableUpstream(t, dropped.StartNode(t, apitest.NodeOptions{}))
-	gateway := newGateway(t, dropped, upstreamURL).start()
-	gateway.waitForTip()
+	for name, laterCount := range map[string]int{"to a lower height": 0, "to a greater height": 20} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dropped := newNetwork(20)
+			restarted := copyPrefix(dropped).AddRestart(30, true)
+			restarted.AddRounds(laterCount)
+			upstreamURL, replace := startReplaceableUpstream(t, dropped.StartNode(t, apitest.NodeOptions{}))
+			gateway := newGateway(t, dropped, upstreamURL).start()
+			gateway.waitForTip()
 
-	switchNetwork(dropped, restarted, gateway)
-	replace(restarted.StartNode(t, apitest.NodeOptions{FirstRound: 33}))
-	gateway.waitForResponse("/v1/status", http.StatusOK, `"wait_reason":"every reachable upstream has pruned the round`)
-	time.Sleep(gapTimeout + maxReconnectDelay)
-	var violation error
-	if _, body := gateway.get("/v1/status"); strings.Contains(body, `"latest_round":20,`) {
-		violation = errors.New("the gateway stays at the dropped round 20")
+			switchNetwork(dropped, restarted, gateway)
+			replace(restarted.StartNode(t, apitest.NodeOptions{FirstRound: restarted.Tip.Header.Round - 1}))
+			gateway.waitForTip()
+			// Nothing shows which of its earlier rounds the restart has dropped.
+			for _, round := range []int{baseRound, baseRound + 1, 20} {
+				gateway.waitForResponse(fmt.Sprint("/v1/rounds/", round), http.StatusServiceUnavailable, "")
+			}
+			gateway.waitForResponse("/v1/forks", http.StatusOK, `"forks":[]`)
+
+			replace(restarted.StartNode(t, apitest.NodeOptions{}))
+			gateway.waitForRounds(1, baseRound)
+			for _, round := range []uint64{baseRound + 1, 20} {
+				gateway.waitForResponse("/v1/orphans/"+dropped.Rounds[round].Header.Hash().String(), http.StatusOK, "")
+			}
+		})
 	}
-	knownbug.ExpectFailure(t, "CO313", violation)
-	// It keeps its rounds, and raises no alarm.
-	gateway.waitForRounds(1, baseRound)
-	gateway.waitForResponse("/v1/forks", http.StatusOK, `"forks":[]`)
+}
+
+func TestGatewayLeavesADroppedBranchAfterItsCommitteeHasHandedOver(t *testing.T) {
+	t.Parallel()
+	for name, hasHashes := range map[string]bool{"with a proof": true, "without a proof": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dropped := newNetwork(20)
+			restarted := copyPrefix(dropped).AddRestart(30, true)
+			handover := chain.NewCertifiedHeader(restarted.HandOver(4, chaintest.NewPairs(3)))
+			restarted.AddRounds(4)
+			upstreamURL, replace := startReplaceableUpstream(t, dropped.StartNode(t, apitest.NodeOptions{}))
+			gateway := newGateway(t, dropped, upstreamURL).start()
+			gateway.waitForTip()
+
+			upstream := restarted.StartNode(t, apitest.NodeOptions{FirstRound: restarted.Tip.Header.Round - 1})
+			require.NoError(t, upstream.Store.PutHandover(&handover, restarted.Genesis.Committee, restarted.Tip.Committee))
+			if hasHashes {
+				upstream.Backfill(t)
+			}
+			switchNetwork(dropped, restarted, gateway)
+			replace(upstream)
+			gateway.waitForTip()
+			if hasHashes {
+				gateway.waitForRounds(1, baseRound)
+			}
+			gateway.waitForResponse("/v1/orphans/"+dropped.Rounds[20].Header.Hash().String(), http.StatusOK, "")
+		})
+	}
 }

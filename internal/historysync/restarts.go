@@ -99,7 +99,7 @@ func (s *Syncer) followRestart(ctx context.Context, source HTTPSource) (isTrunca
 	if err := search.findNewestAncestor(ctx, tip.Height); err != nil || search.getHeight() >= tip.Height {
 		return false, err
 	}
-	if err := s.checkTruncation(search.getHeight(), first); err != nil {
+	if err := s.checkTruncation(search.getHeight(), &first.Header); err != nil {
 		return false, err
 	}
 	if err := s.crossCheck(ctx, source, []chain.CertifiedHeader{chain.NewCertifiedHeader(first)}); err != nil {
@@ -119,7 +119,7 @@ func (s *Syncer) followRestart(ctx context.Context, source HTTPSource) (isTrunca
 }
 
 // checkTruncation refuses to drop the rounds above height if one of them is a handover: a committee restarts only its own term.
-func (s *Syncer) checkTruncation(height uint64, first *chain.Round) error {
+func (s *Syncer) checkTruncation(height uint64, first *chain.Header) error {
 	for _, gap := range s.store.ListGaps() {
 		if gap.FirstHeight == height+2 {
 			height = gap.LastHeight
@@ -129,8 +129,8 @@ func (s *Syncer) checkTruncation(height uint64, first *chain.Round) error {
 	if err != nil {
 		return err
 	}
-	if oldest.Header.CommitteeHash != first.Header.CommitteeHash {
-		return trust.NewUnverifiableError("restart %d would drop rounds from before its committee's term", first.Header.Incarnation)
+	if oldest.Header.CommitteeHash != first.CommitteeHash {
+		return trust.NewUnverifiableError("restart %d would drop rounds from before its committee's term", first.Incarnation)
 	}
 	return nil
 }

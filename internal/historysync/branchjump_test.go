@@ -1,0 +1,39 @@
+package historysync_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+)
+
+func TestUnlinkedRoundWithoutAValidRestartChangesNoStoredRound(t *testing.T) {
+	t.Parallel()
+	handOver := func(network *apitest.Network) *apitest.Network {
+		network.HandOver(4, chaintest.NewPairs(3))
+		network.AddRounds(10)
+		return network
+	}
+	forged := newNetwork(6).AddRestart(50, true)
+	forged.Rounds[54].Certificate = forged.Rounds[53].Certificate
+	for name, test := range map[string]struct{ stored, served *apitest.Network }{
+		"an invalid certificate":                 {newNetwork(20), forged},
+		"a restart by retired keys":              {handOver(newNetwork(6)), newNetwork(6).AddRestart(50, true)},
+		"a restart before the stored round":      {newNetwork(20), newNetwork(6).AddRestart(18, true)},
+		"a restart after a rival handover":       {newNetwork(20), handOver(newNetwork(6)).AddRestart(50, true)},
+		"a restart below the committee's term":   {handOver(newNetwork(20)), handOver(newNetwork(2)).AddRestart(50, true)},
+		"an incarnation that the store has left": {newNetwork(6).AddRestart(50, true), newNetwork(6).AddRestart(30, true)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			latestRound := test.served.Tip.Header.Round
+			d := newDestination(t, test.served, startNode(t, test.stored, 0))
+			source := newHTTPSource(t, startNode(t, test.served, latestRound-1).URL)
+			_ = d.JumpAcrossRestart(t.Context(), source, latestRound) // Some of these rounds are only no target.
+			require.Equal(t, test.stored.Tip.Header, d.store.LatestHeader())
+			d.requireRounds(t, test.stored, 1)
+		})
+	}
+}
