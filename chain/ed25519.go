@@ -12,9 +12,9 @@ import (
 // A scalar is split into limbCount limbs of limbBits, each with its own multiples of the point. All limbs then share
 // limbBits doublings, where a verification without tables takes 253 (journal/cpu-per-round.md).
 const (
-	limbCount = 8
+	limbCount = 16
 	limbBits  = 256 / limbCount
-	// A table of a key takes 8 KB, and the one of the base point 120 KB.
+	// A table of a key takes 15 KB, and the one of the base point 240 KB.
 	keyDigitBits, baseDigitBits = 4, 8
 )
 
@@ -45,25 +45,33 @@ func newPointTable(point *edwards25519.Point, digitBits int) *pointTable {
 	return &pointTable{digitBits, [limbCount][]affinePoint(slices.Collect(slices.Chunk(convertToAffine(multiples), count)))}
 }
 
-// splitScalar returns the signed digits of scalar, indexed by their lowest bit. A scalar is below 2^253, so no carry remains.
-func (t *pointTable) splitScalar(scalar *edwards25519.Scalar) (digits [256]int16) {
-	encoded, radix, carry := scalar.Bytes(), int16(1)<<t.digitBits, int16(0)
-	for bit := 0; bit < len(digits); bit += t.digitBits {
-		digit := int16(encoded[bit/8]>>(bit%8))%radix + carry
-		carry = (digit + radix/2) / radix
-		digits[bit] = digit - carry*radix
-	}
-	return digits
+// summand is the multiple of a point for one signed digit of a scalar. The multiple of the digit 0 is unused.
+type summand struct {
+	multiple affinePoint
+	digit    int
 }
 
-// addDigits adds the multiples for the digit at bit of each limb to sum.
-func (t *pointTable) addDigits(sum *extendedPoint, digits *[256]int16, bit int) {
-	for limb, multiples := range t.multiples {
-		switch digit := digits[limb*limbBits+bit]; {
-		case digit > 0:
-			sum.addAffine(&multiples[digit-1], false)
-		case digit < 0:
-			sum.addAffine(&multiples[-digit-1], true)
+// selectSummands fills summands, which has one element per digit, lowest first. A scalar is below 2^253, so no carry remains.
+// A table is seldom in the cache. The misses of these copies overlap, which misses between the additions would not.
+func (t *pointTable) selectSummands(summands []summand, scalar *edwards25519.Scalar) {
+	encoded, mask, carry := scalar.Bytes(), 1<<t.digitBits-1, 0
+	for index := range summands {
+		bit := index * t.digitBits
+		digit := int(encoded[bit/8]>>(bit%8))&mask + carry
+		carry = (digit + mask/2 + 1) >> t.digitBits
+		digit -= carry << t.digitBits
+		summands[index] = summand{t.multiples[bit/limbBits][max(digit, -digit, 1)-1], digit}
+	}
+}
+
+// addSummands adds the summand of each limb whose digit starts at bit, if digits start there.
+func (t *pointTable) addSummands(sum *extendedPoint, summands []summand, bit int) {
+	if bit%t.digitBits != 0 {
+		return
+	}
+	for index := bit / t.digitBits; index < len(summands); index += limbBits / t.digitBits {
+		if s := &summands[index]; s.digit != 0 {
+			sum.addAffine(&s.multiple, s.digit < 0)
 		}
 	}
 }
@@ -89,10 +97,13 @@ func verifyEd25519(key MemberKey, message []byte, signature Signature) bool {
 
 	baseTable, sum := getBaseTable(), new(extendedPoint)
 	sum.setIdentity()
-	baseDigits, keyDigits := baseTable.splitScalar(s), keyTable.splitScalar(k)
+	var baseSummands [256 / baseDigitBits]summand
+	var keySummands [256 / keyDigitBits]summand
+	baseTable.selectSummands(baseSummands[:], s)
+	keyTable.selectSummands(keySummands[:], k)
 	for bit := limbBits - keyDigitBits; ; bit -= keyDigitBits {
-		baseTable.addDigits(sum, &baseDigits, bit)
-		keyTable.addDigits(sum, &keyDigits, bit)
+		baseTable.addSummands(sum, baseSummands[:], bit)
+		keyTable.addSummands(sum, keySummands[:], bit)
 		if bit == 0 {
 			return sum.encode() == [32]byte(encodedR)
 		}
