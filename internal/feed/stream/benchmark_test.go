@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -120,7 +121,7 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkStreamLoad samples a feed of three TLS streams four times a second. Run it with -benchtime 40x.
+// BenchmarkStreamLoad samples a feed of TLS streams four times a second. Run it with -benchtime 40x.
 // The age of a price includes a mean wait of 5 ms for the next message.
 func BenchmarkStreamLoad(b *testing.B) {
 	address := startVendorProcess(b)
@@ -131,6 +132,7 @@ func BenchmarkStreamLoad(b *testing.B) {
 		{"3000_per_second", []int{1000, 1000, 1000}},
 		{"20000_per_second", []int{6667, 6667, 6667}},
 		{"20000_mostly_one_stream", []int{18000, 1000, 1000}},
+		{"100000_in_five_streams", slices.Repeat([]int{20000}, 5)},
 		{"flood", []int{1_000_000, 1000, 1000}},
 	} {
 		b.Run(load.name, func(b *testing.B) {
@@ -150,6 +152,26 @@ func BenchmarkStreamLoad(b *testing.B) {
 	}
 }
 
+// startSchedulingProbe wakes on a timer and yields once, as the protocol loop does. stop returns the lateness of each wake-up.
+func startSchedulingProbe() (stop func() (delaysMs []float64)) {
+	const interval = 7 * time.Millisecond
+	var isStopped atomic.Bool
+	result := make(chan []float64)
+	go func() {
+		var delaysMs []float64
+		for dueAt := time.Now(); !isStopped.Load(); dueAt = dueAt.Add(interval) {
+			time.Sleep(time.Until(dueAt))
+			runtime.Gosched()
+			delaysMs = append(delaysMs, time.Since(dueAt).Seconds()*1e3)
+		}
+		result <- delaysMs
+	}()
+	return func() []float64 {
+		isStopped.Store(true)
+		return <-result
+	}
+}
+
 func measureLoad(b *testing.B, config feed.Config) {
 	sampled, err := feed.New(config, feed.Options{Period: time.Second})
 	require.NoError(b, err)
@@ -164,6 +186,7 @@ func measureLoad(b *testing.B, config feed.Config) {
 	)
 	var agesMs, durationsMs []float64
 	var memory runtime.MemStats
+	stopProbe := startSchedulingProbe()
 	startedAt := time.Now()
 	startCPUTime := getCPUTime()
 	for b.Loop() {
@@ -183,7 +206,7 @@ func measureLoad(b *testing.B, config feed.Config) {
 	b.ReportMetric(float64(getCPUTime()-startCPUTime)/float64(time.Since(startedAt)), "cores")
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapSys)/1e6, "peak-heap-MB")
-	for name, values := range map[string][]float64{"age": agesMs, "sample": durationsMs} {
+	for name, values := range map[string][]float64{"age": agesMs, "sample": durationsMs, "scheduling": stopProbe()} {
 		slices.Sort(values)
 		b.ReportMetric(values[len(values)/2], name+"-p50-ms")
 		b.ReportMetric(values[len(values)*99/100], name+"-p99-ms")

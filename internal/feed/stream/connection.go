@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,9 @@ const (
 	maxQuoteSilence = 90 * time.Second
 	// burstSeconds of Config.MaxMessageRate may arrive at once, as snapshots do.
 	burstSeconds = 4
+	// workPerYield takes about 1 ms. The runtime preempts a reader only after 10 ms, and all readers decode their batches at once,
+	// so a timer or a peer's message would otherwise wait for several of those slices (journal/short-periods.md).
+	workPerYield = 256
 )
 
 var errPongTimeout = &failure{reason: ReasonDisconnected, message: fmt.Sprintf("no answer to a ping within %s", pongTimeout)}
@@ -118,6 +122,7 @@ func (c *connection) serve() {
 
 func (c *connection) readMessages() error {
 	var compressed inflater
+	var workSinceYield int
 	for c.ctx.Err() == nil {
 		message, isBinary, err := c.socket.readMessage(c.client.config.MaxMessageBytes)
 		if err != nil {
@@ -131,6 +136,10 @@ func (c *connection) readMessages() error {
 		}
 		if err := c.handleMessage(message); err != nil {
 			return err
+		}
+		if workSinceYield += 1 + len(message)/bytesPerWorkUnit; workSinceYield >= workPerYield {
+			workSinceYield = 0
+			runtime.Gosched()
 		}
 	}
 	return nil

@@ -18,8 +18,10 @@ const (
 	promptReadInterval = 2 * time.Millisecond
 	// overdueReadInterval then applies until the next announcement, and before the first. A halt or a start can last for minutes.
 	overdueReadInterval = 25 * time.Millisecond
-	// sampleLead covers the time to decode one batch, and the error of an announcement.
+	// sampleLead covers the time to decode the last batch, and the error of an announcement.
 	sampleLead = 20 * time.Millisecond
+	// lastReadInterval precedes sampleLead. In a crash, the batches of idleReadInterval take longer than sampleLead to decode.
+	lastReadInterval = 40 * time.Millisecond
 	// promptReadInterval also applies for catchUpTime after a dial, and after a timer that was over catchUpTime
 	// late, which shows a pause of the process. Handshakes and the first pong then wait for no batch.
 	catchUpTime = 500 * time.Millisecond
@@ -63,8 +65,10 @@ func findNextRead(now, sampleAt, promptUntil time.Time) time.Time {
 	interval := promptReadInterval
 	switch {
 	case now.Before(promptUntil):
+	case untilLead > lastReadInterval:
+		return now.Add(1 + (untilLead-lastReadInterval-1)%idleReadInterval)
 	case untilLead > 0:
-		return now.Add(1 + (untilLead-1)%idleReadInterval)
+		return now.Add(untilLead)
 	case now.Sub(sampleAt) > catchUpTime:
 		interval = overdueReadInterval
 	}

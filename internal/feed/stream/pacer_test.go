@@ -1,12 +1,17 @@
 package stream
 
 import (
+	"bytes"
+	"io"
 	"net"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // deadlineRecorder is a socket without data, which records when its reader wakes.
@@ -64,4 +69,47 @@ func TestReadsAreBatchedExceptBeforeASample(t *testing.T) {
 		count, _ = socket.takeReadCount()
 		assert.Equal(t, int(10*time.Second/overdueReadInterval), count)
 	})
+}
+
+func TestLastBatchBeforeASampleIsShort(t *testing.T) {
+	startAt := time.Unix(1000, 0)
+	for notice := 100 * time.Millisecond; notice <= time.Second; notice += 7 * time.Millisecond {
+		sampleAt, readAt, previousReadAt := startAt.Add(notice), startAt, startAt
+		for readAt.Before(sampleAt.Add(-sampleLead)) {
+			previousReadAt, readAt = readAt, findNextRead(readAt, sampleAt, time.Time{})
+			assert.LessOrEqual(t, readAt.Sub(previousReadAt), idleReadInterval)
+		}
+		assert.Equal(t, sampleAt.Add(-sampleLead), readAt)
+		assert.Equal(t, lastReadInterval, readAt.Sub(previousReadAt), "notice of %s", notice)
+	}
+}
+
+// backlogSocket never blocks.
+type backlogSocket struct {
+	io.Reader
+	io.WriteCloser
+}
+
+func TestBacklogOfAStreamDelaysNoOtherGoroutine(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const messageCount = 40 * workPerYield
+	frame := ws.MustCompileFrame(ws.NewTextFrame([]byte(`{"stream":"other"}`)))
+	client, err := New(Config{Protocol: "binance", URL: "ws://127.0.0.1:1"}, nil)
+	require.NoError(t, err)
+	c := newConnection(newShard(client), nil)
+	c.open(t.Context(), newSocket(backlogSocket{Reader: bytes.NewReader(bytes.Repeat(frame, messageCount))}))
+	defer c.close()
+
+	result := make(chan error, 1)
+	go func() { result <- c.readMessages() }()
+	var previousCount, longestRun uint64
+	for len(result) == 0 {
+		runtime.Gosched()
+		count := client.messageCount.Load()
+		previousCount, longestRun = count, max(longestRun, count-previousCount)
+	}
+	require.ErrorIs(t, <-result, io.EOF)
+	require.EqualValues(t, messageCount, client.messageCount.Load())
+	// The scheduler may run the reader a few times in a row.
+	require.LessOrEqual(t, longestRun, uint64(8*workPerYield))
 }
