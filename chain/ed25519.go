@@ -70,8 +70,11 @@ func (t *pointTable) addSummands(sum *extendedPoint, summands []summand, bit int
 		return
 	}
 	for index := bit / t.digitBits; index < len(summands); index += limbBits / t.digitBits {
-		if s := &summands[index]; s.digit != 0 {
-			sum.addAffine(&s.multiple, s.digit < 0)
+		switch s := &summands[index]; {
+		case s.digit > 0:
+			sum.addAffine(&s.multiple, false)
+		case s.digit < 0:
+			sum.addAffine(&s.multiple, true)
 		}
 	}
 }
