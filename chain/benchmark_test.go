@@ -119,3 +119,13 @@ func BenchmarkVerifyChain(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N*len(rounds))/b.Elapsed().Seconds(), "rounds/s")
 }
+
+func BenchmarkDecodeRound(b *testing.B) {
+	round, _ := chaintest.NewBuilder(4, 4000, 1000).Extend(chaintest.Options{})
+	data := round.Encode()
+	for b.Loop() {
+		if _, err := chain.DecodeRound(data); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

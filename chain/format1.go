@@ -13,9 +13,9 @@ func (r Result) encodeFormat1(e encoder) encoder {
 	return e.uint32(uint32(r.Price)).uint32(uint32(r.Low)).uint32(uint32(r.High)).uint64(r.CountedWeight)
 }
 
-func decodeFormat1Result(data []byte) Result {
+func (r *Result) decodeFormat1(data []byte) {
 	order := binary.BigEndian
-	return Result{Price: Price(order.Uint32(data)), Low: Price(order.Uint32(data[4:])), High: Price(order.Uint32(data[8:])),
+	*r = Result{Price: Price(order.Uint32(data)), Low: Price(order.Uint32(data[4:])), High: Price(order.Uint32(data[8:])),
 		CountedWeight: order.Uint64(data[12:])}
 }
 

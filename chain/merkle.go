@@ -32,9 +32,10 @@ func (g *group) setResult(pairID int, result Result) {
 	}
 }
 
-func (g *group) getResult(pairID int) Result {
+func (g *group) getResult(pairID int) (result Result) {
 	parts := g.locateResult(pairID)
-	return decodeResult(slices.Concat(parts[:]...))
+	result.decode(slices.Concat(parts[:]...))
+	return result
 }
 
 func countGroups(committee *Committee) int {

@@ -113,9 +113,11 @@ func (r Result) PriceWithin(toleranceBps int, maxAge time.Duration) Price {
 // checkForm returns an error if the hashed bytes of formatVersion do not determine every field of r.
 func (r Result) checkForm(formatVersion uint16) error {
 	var buffer [resultSize]byte
-	canonical := Result{Price: r.Price, Low: r.Low, High: r.High, CountedWeight: r.CountedWeight}
-	if formatVersion != Format1 {
-		canonical = decodeResult(r.encode(buffer[:0]))
+	var canonical Result
+	if formatVersion == Format1 {
+		canonical = Result{Price: r.Price, Low: r.Low, High: r.High, CountedWeight: r.CountedWeight}
+	} else {
+		canonical.decode(r.encode(buffer[:0]))
 	}
 	if r != canonical {
 		return fmt.Errorf("result has fields that format %d does not certify together: %+v", formatVersion, r)
@@ -131,15 +133,14 @@ func (r Result) encode(e encoder) encoder {
 	return r.Bounds.encode(e.uint32(uint32(r.Estimate))).uint8(status).uint32(uint32(r.Low)).uint32(uint32(r.High)).uint64(weightOrRound)
 }
 
-// decodeResult decodes the first resultSize bytes of data.
-func decodeResult(data []byte) Result {
+// decode sets the zero r from the first resultSize bytes of data. Returning a Result would take three times as long.
+func (r *Result) decode(data []byte) {
 	order, status, details := binary.BigEndian, data[quoteSize], data[quoteSize+1:resultSize]
-	r := Result{Estimate: Price(order.Uint32(data)), Bounds: decodeBounds(data[4:]),
-		Low: Price(order.Uint32(details)), High: Price(order.Uint32(details[4:]))}
+	r.Estimate, r.Bounds = Price(order.Uint32(data)), decodeBounds(data[4:])
+	r.Low, r.High = Price(order.Uint32(details)), Price(order.Uint32(details[4:]))
 	if status == pricedStatus && r.Estimate != NoPrice {
 		r.Price, r.CountedWeight = r.Estimate, order.Uint64(details[8:])
 	} else {
 		r.Reason, r.LastPricedRound = Reason(status), order.Uint64(details[8:])
 	}
-	return r
 }

@@ -107,19 +107,19 @@ func (r *Round) Encode() []byte {
 // DecodeRound decodes the output of Round.Encode. The result is not verified.
 func DecodeRound(data []byte) (*Round, error) { return decodeAll("round", data, (*Round).decode) }
 
-// DecodeRoundResult is DecodeRound for a reader of one pair, and takes no time for the others. The round lacks its results and frontier.
+// DecodeRoundResult is DecodeRound for a reader of one pair, and takes no time for the others. The round lacks its results.
 // findPair returns the index of the result under a header, or -1 for the zero result.
 func DecodeRoundResult(data []byte, findPair func(*Header) int) (round *Round, result Result, err error) {
 	round, err = decodeAll("round", data, func(r *Round, d *decoder) {
 		r.Header.decode(d)
 		r.Certificate.decode(d)
-		size, decode := resultSize, decodeResult
+		size, decode := resultSize, (*Result).decode
 		if r.Header.FormatVersion == Format1 {
-			size, decode = format1ResultSize, decodeFormat1Result
+			size, decode = format1ResultSize, (*Result).decodeFormat1
 		}
 		fields := d.take(size * d.count(size))
 		if r.Header.FormatVersion != Format1 {
-			d.hashes()
+			r.decodeFrontier(d)
 		}
 		if d.err != nil {
 			return
@@ -127,7 +127,7 @@ func DecodeRoundResult(data []byte, findPair func(*Header) int) (round *Round, r
 		if index := findPair(&r.Header); index*size >= len(fields) {
 			d.fail(fmt.Errorf("result %d is beyond the %d results", index, len(fields)/size))
 		} else if index >= 0 {
-			result = decode(fields[index*size:])
+			decode(&result, fields[index*size:])
 		}
 	})
 	return round, result, err
@@ -137,20 +137,24 @@ func (r *Round) decode(d *decoder) {
 	r.Header.decode(d)
 	r.Certificate.decode(d)
 	if r.Header.FormatVersion == Format1 {
-		r.Results = decodeResults(d, format1ResultSize, decodeFormat1Result)
+		r.Results = decodeResults(d, format1ResultSize, (*Result).decodeFormat1)
 		return
 	}
-	r.Results = decodeResults(d, resultSize, decodeResult)
+	r.Results = decodeResults(d, resultSize, (*Result).decode)
+	r.decodeFrontier(d)
+}
+
+func (r *Round) decodeFrontier(d *decoder) {
 	if frontier := d.hashes(); len(frontier) > 0 {
 		r.Frontier = frontier
 	}
 }
 
-func decodeResults(d *decoder, size int, decode func([]byte) Result) []Result {
+func decodeResults(d *decoder, size int, decode func(*Result, []byte)) []Result {
 	results := make([]Result, d.count(size))
 	fields := d.take(size * len(results))
 	for index := range results {
-		results[index] = decode(fields[size*index:])
+		decode(&results[index], fields[size*index:])
 	}
 	return results
 }

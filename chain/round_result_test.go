@@ -17,7 +17,7 @@ func TestOneResultDecodesAsInItsRound(t *testing.T) {
 		for index, expectedResult := range append([]chain.Result{{}}, expected.Results...) {
 			round, result, err := chain.DecodeRoundResult(data, func(*chain.Header) int { return index - 1 })
 			require.NoError(t, err)
-			require.Equal(t, &chain.Round{Header: expected.Header, Certificate: expected.Certificate}, round)
+			require.Equal(t, &chain.Round{Header: expected.Header, Certificate: expected.Certificate, Frontier: expected.Frontier}, round)
 			require.Equal(t, expectedResult, result)
 		}
 		_, _, err := chain.DecodeRoundResult(data, func(*chain.Header) int { return 3 })
