@@ -137,7 +137,10 @@ func (s *segmentSet) decodeArchivedRound(file archiveFile, block *archive.Block,
 	}
 	position := int(index - block.FirstIndex)
 	round, err := headers.DecodeRound(position)
-	if err != nil || part == headerPart {
+	if err == nil && part == checkedHeaderPart {
+		_, err = file.CheckBlock(block)
+	}
+	if err != nil || part != wholeRecord {
 		return round, err
 	}
 	results, err := s.caches.results.getPart(file, block.FirstIndex, func() (*archive.Results, error) { return file.ReadResults(block) })
@@ -164,7 +167,7 @@ func (s *segmentSet) extractArchivePrefix(lastIndex uint64) (unreadableErr, _ er
 	}
 	var batch []*record
 	unreadableErr, err := s.visitArchivedRecords(span, indexRange{1, lastIndex}, func(archived *record) error {
-		if _, err := s.readPlainRecord(archived.index()); err == nil {
+		if _, err := s.readPlainRecord(archived.index(), headerPart); err == nil {
 			return nil
 		}
 		if len(batch) == writeBatchSize || len(batch) > 0 && batch[len(batch)-1].index()+1 != archived.index() {

@@ -158,6 +158,7 @@ func (s *Store) storeLinkedRounds(rounds []*chain.Round) error {
 	}
 	s.damage.removeRange(indexRange{records[0].index(), records[len(records)-1].index()})
 	s.shrinkGaps(records)
+	s.proofs.unindexed.addRange(indexRange{records[0].index(), records[len(records)-1].index()})
 	// The parent now has a leaf. This read reports it if it is of another branch, and otherwise it can restore earlier leaves.
 	if _, err := s.getRecord(s.tip.Load(), records[0].index()-1); err == nil && s.missingLeaves.contains(records[0].index()-2) {
 		s.treeDamageFound.Notify()

@@ -33,7 +33,7 @@ func (s *Store) ScanCandles(ctx context.Context, pair string, fromMs, toMs, inte
 	if intervalMs <= 0 {
 		return fmt.Errorf("intervalMs is %d, expected a positive number", intervalMs)
 	}
-	scan, err := s.newPairScan(pair, fromMs, toMs, func(hour *archive.Hour) bool {
+	scan, err := s.newPairScan(pair, fromMs, toMs, func(hour *archive.Hour, _ bool) bool {
 		return (hour.FirstTimestampMs-fromMs)/intervalMs == (hour.LastTimestampMs-fromMs)/intervalMs
 	})
 	if err != nil {

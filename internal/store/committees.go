@@ -21,7 +21,11 @@ const (
 type committeeCache struct {
 	mutex  sync.RWMutex
 	byHash map[chain.Hash]*chain.Committee
+	// writeMutexes serialize the writers of the copies of a committee, by the first byte of its hash.
+	writeMutexes [256]sync.Mutex
 }
+
+func (c *committeeCache) getWriteMutex(hash chain.Hash) *sync.Mutex { return &c.writeMutexes[hash[0]] }
 
 func (c *committeeCache) get(hash chain.Hash) *chain.Committee {
 	c.mutex.RLock()
@@ -119,6 +123,8 @@ func (s *Store) PutCommittee(committee *chain.Committee) error {
 	}
 	s.committeeWriteCount.Add(1)
 	defer s.committeeWriteCount.Add(-1)
+	s.committees.getWriteMutex(committee.Hash()).Lock()
+	defer s.committees.getWriteMutex(committee.Hash()).Unlock()
 	for copyIndex := range committeeCopyCount {
 		if err := s.writeCommitteeCopy(committee, copyIndex); err != nil {
 			return err
@@ -164,8 +170,28 @@ func (s *Store) getCachedCommittee(hash chain.Hash) *chain.Committee {
 
 // loadCommittee reads every copy, and rewrites the lost ones if the document is known.
 func (s *Store) loadCommittee(hash chain.Hash) (*chain.Committee, error) {
-	committee := s.committees.get(hash)
-	var lostCopies []int
+	committee, lostCopies, err := s.readCommitteeCopies(hash)
+	if len(lostCopies) > 0 {
+		// PutCommittee may still be writing those copies.
+		s.committees.getWriteMutex(hash).Lock()
+		defer s.committees.getWriteMutex(hash).Unlock()
+		committee, lostCopies, err = s.readCommitteeCopies(hash)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, copyIndex := range lostCopies {
+		// A failed write must not hide the intact copy. The next scrub repeats it.
+		err := s.writeCommitteeCopy(committee, copyIndex)
+		s.options.Logger.Warn("rewriting a damaged copy of a committee", "hash", hash, "copy", copyIndex, "error", err)
+	}
+	s.cacheCommittee(committee)
+	return committee, nil
+}
+
+// readCommitteeCopies returns the document from the cache or from any copy, and the indexes of the lost copies.
+func (s *Store) readCommitteeCopies(hash chain.Hash) (committee *chain.Committee, lostCopies []int, _ error) {
+	committee = s.committees.get(hash)
 	lostErr := ErrNotFound
 	for copyIndex := range committeeCopyCount {
 		stored, err := readFile(s, s.getCommitteePath(hash, copyIndex), chain.DecodeCommittee)
@@ -176,20 +202,14 @@ func (s *Store) loadCommittee(hash chain.Hash) (*chain.Committee, error) {
 		case err == nil || errors.Is(err, ErrDamaged):
 			lostErr = ErrDamaged
 		case !errors.Is(err, ErrNotFound):
-			return nil, fmt.Errorf("committee %s: %w", hash, err)
+			return nil, nil, fmt.Errorf("committee %s: %w", hash, err)
 		}
 		lostCopies = append(lostCopies, copyIndex)
 	}
 	if committee == nil {
-		return nil, fmt.Errorf("committee %s: %w", hash, lostErr)
+		return nil, nil, fmt.Errorf("committee %s: %w", hash, lostErr)
 	}
-	for _, copyIndex := range lostCopies {
-		// A failed write must not hide the intact copy. The next scrub repeats it.
-		err := s.writeCommitteeCopy(committee, copyIndex)
-		s.options.Logger.Warn("rewriting a damaged copy of a committee", "hash", hash, "copy", copyIndex, "error", err)
-	}
-	s.cacheCommittee(committee)
-	return committee, nil
+	return committee, lostCopies, nil
 }
 
 func (s *Store) writeCommitteeCopy(committee *chain.Committee, copyIndex int) error {

@@ -157,7 +157,7 @@ func (s *Store) checkArchivedCopies(pacer *compactionPacer, source segment, span
 		if err != nil {
 			return err
 		}
-		switch plain, err := s.segments.readSegmentRecord(source, run.First); {
+		switch plain, err := s.segments.readSegmentRecord(source, run.First, wholeRecord); {
 		case err != nil && !isLost(err):
 			return err
 		case err != nil:

@@ -56,12 +56,13 @@ func (s *Store) FindCommitteeWithoutHandover() (*chain.Committee, error) {
 		if err != nil {
 			return nil, err
 		}
-		for committee.Hash() != firstHash {
-			previous, _ := s.readCommittee(committee.PreviousHash)
-			if previous == nil || s.getGapHandover(committee.Hash()) == nil {
-				return committee, nil
+		// A backfill calls this after each handover, so the search decodes no committee twice.
+		for hash, previousHash := committee.Hash(), committee.PreviousHash; hash != firstHash; {
+			earlierHash, err := s.getPreviousCommitteeHash(previousHash)
+			if err != nil || s.getGapHandover(hash) == nil {
+				return s.Committee(hash)
 			}
-			committee = previous
+			hash, previousHash = previousHash, earlierHash
 		}
 	}
 	return nil, nil

@@ -46,9 +46,14 @@ func (s *Store) RoundAtHeight(height uint64) (*chain.Round, error) {
 	return s.readAtHeight(height, wholeRecord)
 }
 
-// HeaderAtHeight is RoundAtHeight, except that the round may lack its results. It is much faster for an old round.
+// HeaderAtHeight is RoundAtHeight, except that the round may lack its results, which is much faster.
 func (s *Store) HeaderAtHeight(height uint64) (*chain.Round, error) {
 	return s.readAtHeight(height, headerPart)
+}
+
+// CheckRoundAtHeight is HeaderAtHeight, but also fails if the results of the round are damaged.
+func (s *Store) CheckRoundAtHeight(height uint64) (*chain.Round, error) {
+	return s.readAtHeight(height, checkedHeaderPart)
 }
 
 func (s *Store) readAtHeight(height uint64, part recordPart) (*chain.Round, error) {

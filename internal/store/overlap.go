@@ -17,7 +17,7 @@ func (s *segmentSet) iterateHiddenRecords(newest *record) iter.Seq[*record] {
 		var frame []byte
 		for _, source := range slices.Backward(sorted) {
 			for source.firstIndex <= newest.index() && s.readSegmentFrame(source, newest.index()+1, &frame) == nil {
-				child, err := decodeRecord(frame, newest.index()+1)
+				child, err := decodeRecord(frame, newest.index()+1, wholeRecord)
 				if err != nil || child.round.Header.CheckParent(&newest.round.Header) != nil {
 					break
 				}

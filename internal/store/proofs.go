@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,6 +35,8 @@ type proofIndex struct {
 	file *os.File
 	// extendMutex serializes IndexProofs, which takes the file's size for its progress.
 	extendMutex sync.Mutex
+	// unindexed holds the indexes of rounds that may lack their slot although the file extends beyond it.
+	unindexed rangeSet
 }
 
 func (p *proofIndex) open(path string) (err error) {
@@ -59,6 +63,7 @@ func getProofSlotOffset(header *chain.Header) int64 {
 }
 
 // FindMerklePath returns the path of one pair of a stored round, or nil if the index does not have it.
+// The next IndexProofs then adds that round.
 func (s *Store) FindMerklePath(round *chain.Round, committee *chain.Committee, pairIndex int) []chain.Hash {
 	var slot [proofSlotBytes]byte
 	if _, err := s.proofs.file.ReadAt(slot[:], getProofSlotOffset(&round.Header)); err != nil {
@@ -70,22 +75,42 @@ func (s *Store) FindMerklePath(round *chain.Round, committee *chain.Committee, p
 	}
 	path := round.FindResultPath(committee, pairIndex, &roots)
 	if round.Header.VerifyResult(committee, committee.Pairs[pairIndex], round.Results[pairIndex], path) != nil {
+		s.proofs.unindexed.add(round.Header.Height / 2)
 		return nil
 	}
 	return path
 }
 
-// IndexProofs extends the index to the newest round. The store calls it every minute.
+// IndexProofs extends the index to the newest round, and then adds the rounds that it has skipped. The store calls it every minute.
 func (s *Store) IndexProofs(ctx context.Context) error {
 	s.proofs.extendMutex.Lock()
 	defer s.proofs.extendMutex.Unlock()
 	size, err := s.proofs.file.Seek(0, io.SeekEnd)
-	for height := max(s.FirstHeight(), 2*uint64(size/int64(proofSlotBytes))); err == nil && height <= s.LatestHeight(); height += 2 {
-		if current := s.tip.Load(); current.findGap(height/2) >= 0 {
-			height = 2 * current.gaps[current.findGap(height/2)].Last
+	if err != nil {
+		return err
+	}
+	slotCount, skipped := uint64(size/int64(proofSlotBytes)), s.proofs.unindexed.list()
+	err = s.indexRounds(ctx, indexRange{slotCount, math.MaxUint64})
+	for _, run := range slices.Backward(skipped) {
+		if err != nil {
+			break
+		}
+		s.proofs.unindexed.removeRange(run)
+		if run.First < slotCount {
+			err = s.indexRounds(ctx, indexRange{run.First, min(run.Last, slotCount-1)})
+		}
+	}
+	return err
+}
+
+// indexRounds writes the slots of the stored rounds of run.
+func (s *Store) indexRounds(ctx context.Context, run indexRange) (err error) {
+	for index := max(s.FirstHeight()/2, run.First); err == nil && index <= min(run.Last, s.LatestHeight()/2); index++ {
+		if current := s.tip.Load(); current.findGap(index) >= 0 {
+			index = current.gaps[current.findGap(index)].Last
 			continue
 		}
-		err = errors.Join(ctx.Err(), s.indexRound(height))
+		err = errors.Join(ctx.Err(), s.indexRound(2*index))
 		if runtime.GOMAXPROCS(0) < minSpareCoreCount {
 			ctxtime.Sleep(ctx, proofIndexPause)
 		}

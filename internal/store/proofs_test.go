@@ -48,6 +48,23 @@ func TestDamagedIndexYieldsNoPath(t *testing.T) {
 	}
 }
 
+func TestIndexReturnsToBackfilledRoundsAndDamagedSlots(t *testing.T) {
+	t.Parallel()
+	f := openFixture(t, chaintest.NewBuilder(4, 8, 1_000_000))
+	f.appendRounds(chaintest.Options{}, chaintest.Options{})
+	f.buildRounds(3)
+	f.jumpToNewest()
+	require.NoError(t, f.store.IndexProofs(t.Context()))
+	require.NoError(t, f.store.Backfill(f.rounds[2:4]))
+	f.flipBit(f.findFiles(proofIndexName)[0], getProofSlotOffset(&f.rounds[0].Header)+int64(hashBytes))
+	require.Nil(t, f.store.FindMerklePath(f.rounds[0], f.Tip.Committee, 0))
+
+	require.NoError(t, f.store.IndexProofs(t.Context()))
+	for _, round := range f.rounds {
+		require.NotNil(t, f.store.FindMerklePath(round, f.Tip.Committee, 0), "round %d", round.Header.Round)
+	}
+}
+
 func TestIndexContinuesAfterAGapAndATruncation(t *testing.T) {
 	t.Parallel()
 	f := openFixture(t, chaintest.NewBuilder(4, 8, 1_000_000))

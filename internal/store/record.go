@@ -30,8 +30,10 @@ type recordPart int
 
 const (
 	wholeRecord recordPart = iota
-	// headerPart allows a record without results, which costs a hundredth in an archive.
+	// headerPart allows a record without results, which costs a fifth in a segment, and a hundredth in an archive.
 	headerPart
+	// checkedHeaderPart is headerPart, but fails if the checksum of the results does.
+	checkedHeaderPart
 )
 
 func (r *record) index() uint64 { return r.round.Header.Height / 2 }
@@ -121,7 +123,7 @@ func (r *record) pack() *chain.Round {
 	return &stored
 }
 
-func decodeRecord(frame []byte, index uint64) (*record, error) {
+func decodeRecord(frame []byte, index uint64, part recordPart) (*record, error) {
 	payload, err := disk.ParseFrame(frame)
 	if err != nil {
 		return nil, err
@@ -129,7 +131,12 @@ func decodeRecord(frame []byte, index uint64) (*record, error) {
 	if padding := frame[disk.FrameHeaderSize+len(payload):]; bytes.Count(padding, []byte{0}) != len(padding) {
 		return nil, fmt.Errorf("%w: the padding of the record is not zero", ErrDamaged)
 	}
-	round, err := chain.DecodeRound(payload)
+	var round *chain.Round
+	if part == wholeRecord {
+		round, err = chain.DecodeRound(payload)
+	} else {
+		round, _, err = chain.DecodeRoundResult(payload, func(*chain.Header) int { return -1 })
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}

@@ -61,7 +61,7 @@ func (s *segmentSet) visitRecordsAfter(lastIndex uint64, visit func(*record) err
 	for _, source := range *s.sorted.Load() {
 		span, spanErr := s.getSpan(source)
 		unreadableErr, err := visitReadableRecords(span.intersect(removed), visit, func(index uint64) (*record, error) {
-			return s.readSegmentRecord(source, index)
+			return s.readSegmentRecord(source, index, wholeRecord)
 		})
 		if firstErr = cmp.Or(firstErr, spanErr, unreadableErr); err != nil {
 			return err

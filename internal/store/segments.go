@@ -141,7 +141,7 @@ func (s *segmentSet) readRecord(index uint64) (*record, error) {
 // readRecordPart returns at least part of the record at index, without a check of its leaf. It tries the archive after the segment,
 // because compaction lists an archive before it removes the segment.
 func (s *segmentSet) readRecordPart(index uint64, part recordPart) (*record, error) {
-	stored, err := s.readPlainRecord(index)
+	stored, err := s.readPlainRecord(index, part)
 	if span, isArchived := s.findArchive(index); isArchived && errors.Is(err, ErrDamaged) {
 		var archiveErr error
 		if stored, archiveErr = s.readArchivedRecord(span, index, part); archiveErr == nil || !errors.Is(err, syscall.EIO) {
@@ -152,15 +152,15 @@ func (s *segmentSet) readRecordPart(index uint64, part recordPart) (*record, err
 }
 
 // readPlainRecord returns the record at index from the last segment that starts at or before it, or ErrDamaged.
-func (s *segmentSet) readPlainRecord(index uint64) (*record, error) {
+func (s *segmentSet) readPlainRecord(index uint64, part recordPart) (*record, error) {
 	source, isFound := s.findSegment(index)
 	if !isFound {
 		return nil, fmt.Errorf("round at height %d: %w: %w", 2*index, ErrDamaged, fs.ErrNotExist)
 	}
-	return s.readSegmentRecord(source, index)
+	return s.readSegmentRecord(source, index, part)
 }
 
-func (s *segmentSet) readSegmentRecord(source segment, index uint64) (*record, error) {
+func (s *segmentSet) readSegmentRecord(source segment, index uint64, part recordPart) (*record, error) {
 	frame := framePool.Get().(*[]byte)
 	defer framePool.Put(frame)
 	err := s.readSegmentFrame(source, index, frame)
@@ -169,7 +169,7 @@ func (s *segmentSet) readSegmentRecord(source segment, index uint64) (*record, e
 	}
 	var stored *record
 	if err == nil {
-		stored, err = decodeRecord(*frame, index)
+		stored, err = decodeRecord(*frame, index, part)
 	}
 	if err = cmp.Or(err, s.checkNetwork(stored, source.getName())); err != nil {
 		return nil, fmt.Errorf("round at height %d: %w", 2*index, err)

@@ -28,7 +28,7 @@ type PairSample struct {
 // fromMs to toMs-1. Its memory is constant. It ends with ErrMissing, ErrBeforeCheckpoint or ErrDamaged at the first round that
 // the store lacks, and with ErrNotPublished if the chain is truncated meanwhile.
 func (s *Store) ScanPair(ctx context.Context, pair string, fromMs, toMs int64, visit func(PairSample) bool) error {
-	scan, err := s.newPairScan(pair, fromMs, toMs, func(*archive.Hour) bool { return false })
+	scan, err := s.newPairScan(pair, fromMs, toMs, func(_ *archive.Hour, isListed bool) bool { return !isListed })
 	if err != nil {
 		return err
 	}
@@ -59,12 +59,12 @@ type pairScan struct {
 	// next is the header after run, or nil if run ends with the newest round.
 	next *chain.Header
 	// acceptsSummary reports whether one entry may stand for all rounds of an hour.
-	acceptsSummary func(*archive.Hour) bool
+	acceptsSummary func(hour *archive.Hour, isListed bool) bool
 	// pairIndexes caches the pair's index by committee hash.
 	pairIndexes sync.Map
 }
 
-func (s *Store) newPairScan(pair string, fromMs, toMs int64, acceptsSummary func(*archive.Hour) bool) (*pairScan, error) {
+func (s *Store) newPairScan(pair string, fromMs, toMs int64, acceptsSummary func(*archive.Hour, bool) bool) (*pairScan, error) {
 	if fromMs < 0 || fromMs >= toMs {
 		return nil, fmt.Errorf("fromMs is %d and toMs is %d, expected 0 <= fromMs < toMs", fromMs, toMs)
 	}
@@ -279,7 +279,7 @@ func (p *pairScan) readArchive(file archiveFile, directory *archive.RoundDirecto
 		}
 		position := block.Term.FindHour(chunk.First)
 		hour := &block.Term.Hours[position]
-		if hour.FirstIndex == chunk.First && hour.LastIndex() <= chunk.Last && !hour.HasRestart && p.acceptsSummary(hour) {
+		if hour.FirstIndex == chunk.First && hour.LastIndex() <= chunk.Last && !hour.HasRestart && p.acceptsSummary(hour, pairIndex >= 0) {
 			if term != block.Term {
 				summaries, _ = file.ReadSummaries(block.Term, pairIndex) // The rounds replace damaged summaries.
 			}

@@ -36,11 +36,34 @@ func TestScansOfAnArchiveReadLittleOfTheOtherPairs(t *testing.T) {
 	scan, err := f.store.newPairScan("T1999-USD", fromMs, toMs, nil)
 	require.NoError(t, err)
 	for usesSummaries, expectedCount := range map[bool]int{false: 128, true: 1} {
-		scan.acceptsSummary = func(*archive.Hour) bool { return usesSummaries }
+		scan.acceptsSummary = func(*archive.Hour, bool) bool { return usesSummaries }
 		byteCount.Store(0)
 		require.Len(t, slices.Collect(scan.iterateEntries(t.Context())), expectedCount)
 		require.Less(t, byteCount.Load(), archivedBytes/10)
 	}
+}
+
+func TestScanOfAnUnlistedPairReadsNoBlockOfAnArchive(t *testing.T) {
+	t.Parallel()
+	f, readCount := openFixture(t, chaintest.NewBuilder(4, 2, time.Hour.Milliseconds())), new(atomic.Int64)
+	f.options.spanSize = 256
+	f.options.readAt = func(file *os.File, buffer []byte, offset int64) (int, error) {
+		readCount.Add(1)
+		return file.ReadAt(buffer, offset)
+	}
+	f.openWithoutScrub()
+	f.rounds = f.ExtendWithoutTranscripts(2*256 + 8)
+	require.NoError(t, f.store.Append(f.rounds...))
+	f.compactStore()
+	countReads := func(roundCount int) int64 {
+		readCount.Store(0)
+		require.NoError(t, f.store.ScanPair(t.Context(), "NEW-USD", 0, f.rounds[roundCount].Header.TimestampMs, nil))
+		return readCount.Load()
+	}
+	// The first scans cache the headers of the searches. A part of an hour needs the table of each of its blocks.
+	countReads(255)
+	countReads(256)
+	require.LessOrEqual(t, countReads(256), countReads(255)-4)
 }
 
 func TestScansStopWhenAskedAndRejectInvalidRanges(t *testing.T) {

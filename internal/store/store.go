@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -267,10 +266,8 @@ func (s *Store) prepareDirectories() error {
 	optionalNames := []string{
 		handoversDirectoryName, restartsDirectoryName, transcriptsDirectoryName, evidenceDirectoryName, orphansDirectoryName,
 	}
-	for _, bucket := range buckets {
-		if _, err := strconv.ParseUint(bucket.Name(), 10, 64); err == nil {
-			optionalNames = append(optionalNames, filepath.Join(transcriptsDirectoryName, bucket.Name()))
-		}
+	for _, name := range selectRecentBuckets(buckets) {
+		optionalNames = append(optionalNames, filepath.Join(transcriptsDirectoryName, name))
 	}
 
 	for position, name := range append(optionalNames, roundsDirectoryName, committeesDirectoryName, forksDirectoryName, ".") {

@@ -228,7 +228,7 @@ func FuzzDecodeRecord(f *testing.F) {
 	f.Add(round.Encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		frame := disk.AppendFrame(nil, payload)
-		if stored, err := decodeRecord(frame, 1); err == nil {
+		if stored, err := decodeRecord(frame, 1, wholeRecord); err == nil {
 			require.Equal(t, frame, stored.encode()[:len(frame)])
 		} else {
 			require.ErrorIs(t, err, ErrDamaged)

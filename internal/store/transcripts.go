@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +23,8 @@ const (
 	// roundsPerBucket bounds the entries of one transcript directory.
 	roundsPerBucket = 4096
 	damagedSuffix   = ".damaged"
+	// recentBucketCount exceeds the number of buckets in which a process writes at one time.
+	recentBucketCount = 32
 )
 
 // PutTranscript stores the verified transcript of any round, before or after its Append, and
@@ -163,6 +167,34 @@ func checkTranscript(transcript *chain.Transcript, header *chain.Header) error {
 func (s *Store) getTranscriptPath(number uint64) string {
 	return filepath.Join(s.directory, transcriptsDirectoryName, strconv.FormatUint(number-number%roundsPerBucket, 10),
 		strconv.FormatUint(number, 10))
+}
+
+// selectRecentBuckets returns the names of the buckets in which a killed process may have left an unsynced rename: the last modified ones,
+// and the one with the highest rounds, in case the clock has stepped back. Each completed write has synced its bucket.
+func selectRecentBuckets(entries []fs.DirEntry) (names []string) {
+	type bucket struct {
+		name       string
+		number     uint64
+		modifiedNs int64
+	}
+	var buckets []bucket
+	for _, entry := range entries {
+		number, err := strconv.ParseUint(entry.Name(), 10, 64)
+		if err != nil {
+			continue
+		}
+		modifiedNs := int64(math.MaxInt64)
+		if info, err := entry.Info(); err == nil {
+			modifiedNs = info.ModTime().UnixNano()
+		}
+		buckets = append(buckets, bucket{entry.Name(), number, modifiedNs})
+	}
+	slices.SortFunc(buckets, func(a, b bucket) int { return cmp.Compare(b.number, a.number) })
+	slices.SortStableFunc(buckets[min(1, len(buckets)):], func(a, b bucket) int { return cmp.Compare(b.modifiedNs, a.modifiedNs) })
+	for _, recent := range buckets[:min(recentBucketCount, len(buckets))] {
+		names = append(names, recent.name)
+	}
+	return names
 }
 
 // pruneTranscripts removes the transcripts before FirstRetainedRound. Each bucket, pack and file must be named after its lowest
