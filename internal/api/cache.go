@@ -26,7 +26,7 @@ type encodedRound struct {
 	getWholeJSON    func() []byte
 	getTree         func() *chain.ResultTree
 	getEncodedWords func() []encodedWord
-	// compactAlone needs no base. compactDelta needs the parent's results, and is nil if those were not cached or have other pairs.
+	// compactAlone needs no base. compactDelta may need the parent's results, and is nil for a round of a range.
 	compactAlone, compactDelta *compactRound
 	// getPairTable returns the slots of getPairJSON.
 	getPairTable func() []atomic.Pointer[[]byte]
@@ -42,7 +42,7 @@ type encodedRound struct {
 
 func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRound {
 	e := &encodedRound{
-		Round: round, committee: committee, compactAlone: newCompactRound(round, nil),
+		Round: round, committee: committee, compactAlone: newCompactRound(round, func() []chain.Result { return nil }),
 		getEntityTags: sync.OnceValue(func() *[stale + 1][]string {
 			hash := round.Header.Hash()
 			return &[...][]string{fresh: {fmt.Sprintf(`W/"%x"`, hash[:8])}, stale: {fmt.Sprintf(`W/"%x-stale"`, hash[:8])}}

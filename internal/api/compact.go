@@ -25,25 +25,34 @@ type compactRound struct {
 	getFrame, getBase64 func() []byte
 }
 
-// newCompactRound takes nil, or the results of the parent of round under the same committee.
-func newCompactRound(round *chain.Round, base []chain.Result) *compactRound {
-	getResults := sync.OnceValue(func() []byte { return schema.EncodeCompactResults(base, round.Results) })
+// newCompactRound calls getBase on first use. That returns nil, or the results of the parent of round under the same committee.
+func newCompactRound(round *chain.Round, getBase func() []chain.Result) *compactRound {
+	getResults := sync.OnceValue(func() []byte { return schema.EncodeCompactResults(getBase(), round.Results) })
 	return &compactRound{
 		getFrame:  sync.OnceValue(func() []byte { return schema.AppendCompactFrame(nil, round, getResults()) }),
 		getBase64: sync.OnceValue(func() []byte { return base64.StdEncoding.AppendEncode(nil, getResults()) }),
 	}
 }
 
-// linkParent adds the coding against the parent of e, if that is cached. It must precede the sharing of e.
+// linkParent adds the coding against the parent of e, which it reads on first use unless it is cached. It must precede the sharing of e.
 func (c *roundCache) linkParent(e *encodedRound) {
+	var parent *chain.Round
 	recent, _ := c.recent.Peek(e.Header.PreviousRound)
-	for _, parent := range [...]*encodedRound{recent, c.latest.Load()} {
-		if parent.isAt(e.revision, e.Header.Height-2) && parent.Header.CommitteeHash == e.Header.CommitteeHash &&
-			parent.Header.FormatVersion != chain.Format1 {
-			e.compactDelta = newCompactRound(e.Round, parent.Results)
-			return
+	for _, cached := range [...]*encodedRound{recent, c.latest.Load()} {
+		if cached.isAt(e.revision, e.Header.Height-2) {
+			parent = cached.Round
 		}
 	}
+	e.compactDelta = newCompactRound(e.Round, func() []chain.Result {
+		if parent == nil {
+			parent, _ = c.store.RoundAtHeight(e.Header.Height - 2) // A coding without a base suits every client.
+		}
+		if parent == nil || parent.Header.Hash() != e.Header.PreviousHash || parent.Header.CommitteeHash != e.Header.CommitteeHash ||
+			parent.Header.FormatVersion == chain.Format1 {
+			return nil
+		}
+		return parent.Results
+	})
 }
 
 // isCompact reports whether r sends round as compact results or as a multiproof.

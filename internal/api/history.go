@@ -55,11 +55,11 @@ func (t *termIndex) classifyUnlisted(pair string, round uint64) string {
 	return schema.CodeUnknownPair
 }
 
-// iterateListingEnds yields the last header of each listing of pair that ended before round, newest first.
+// iterateListingEnds yields the last header of each listing of pair that ended in a stored round before round, newest first.
 func (t *termIndex) iterateListingEnds(pair string, round uint64) iter.Seq[*chain.Header] {
 	return func(yield func(*chain.Header) bool) {
 		for _, index := range slices.Backward(t.listings[pair].endings) {
-			if header := &t.handovers[index].Header; header.Round < round && !yield(header) {
+			if header := &t.handovers[index].Header; header.Round < round && header.Height >= t.firstHeight && !yield(header) {
 				return
 			}
 		}
@@ -122,9 +122,11 @@ func (h *committeeHistory) newIndex() *termIndex {
 
 // loadIndex returns an index that covers every round stored before the call.
 func (h *committeeHistory) loadIndex(ctx context.Context) (*termIndex, error) {
-	if index := h.index.Load(); index.hasGap && h.now().Sub(index.extendedAt) > gapRetryInterval ||
-		index.revision != h.store.GetRevision() || index.firstHeight != h.store.FirstHeight() {
+	switch index, firstHeight := h.index.Load(), h.store.FirstHeight(); {
+	case index.hasGap && h.now().Sub(index.extendedAt) > gapRetryInterval || index.revision != h.store.GetRevision():
 		h.index.CompareAndSwap(index, h.newIndex())
+	case index.firstHeight != firstHeight:
+		h.index.CompareAndSwap(index, h.moveFirstHeight(index, firstHeight))
 	}
 	for {
 		if index := h.index.Load(); index.isCurrent(h.store.LatestHeader()) && h.findEarlierHandover(index) == nil {
@@ -134,6 +136,21 @@ func (h *committeeHistory) loadIndex(ctx context.Context) (*termIndex, error) {
 			return nil, err
 		}
 	}
+}
+
+// moveFirstHeight keeps the terms of index if the store has only pruned rounds that it covers. Otherwise it returns a new index.
+func (h *committeeHistory) moveFirstHeight(index *termIndex, firstHeight uint64) *termIndex {
+	if firstHeight < index.firstHeight || index.termHeight == 0 || index.hasGap {
+		return h.newIndex()
+	}
+	if index.termHeight < firstHeight {
+		if first, err := h.store.HeaderAtHeight(firstHeight); err != nil || first.Header.CommitteeHash != index.committee.Hash() {
+			return h.newIndex()
+		}
+	}
+	moved := *index
+	moved.firstHeight, moved.termHeight = firstHeight, max(index.termHeight, firstHeight)
+	return &moved
 }
 
 // findEarlierHandover returns nil unless the store has the handover to index.oldestHash, and the committee that signed it.

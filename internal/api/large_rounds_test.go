@@ -1,15 +1,18 @@
 package api
 
 import (
-	"fmt"
+	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/internal/api/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // newServerWithRounds returns a server without a listener, whose store has roundCount rounds of pairCount pairs.
@@ -24,59 +27,134 @@ func newServerWithRounds(t *testing.T, limits Limits, pairCount, roundCount int)
 	return server
 }
 
-func TestKnownSubscribersAtRecentRoundsEvictEachOther(t *testing.T) {
-	const pairCount, roundCount = 4000, 8
-	server := newServerWithRounds(t, NewGatewayLimits(), pairCount, roundCount)
-	// countRepeatedReads loads the recent rounds from firstRound on twice, as two groups of subscribers do.
-	countRepeatedReads := func(firstRound uint64) (readCount int) {
-		loaded := map[uint64]*encodedRound{}
-		for range 2 {
-			for number := firstRound; number <= roundCount; number++ {
-				if !server.isRecent(number) {
-					continue
-				}
-				round, err := server.rounds.loadAtOrAfter(number)
-				require.NoError(t, err)
-				if loaded[number] != nil && loaded[number] != round {
-					readCount++
-				}
-				loaded[number] = round
-			}
-		}
-		return readCount
-	}
-	var violation error
-	if readCount := countRepeatedReads(1); readCount > 0 {
-		violation = fmt.Errorf("%d of %d recent rounds were read from the store again, expected 0", readCount, roundCount)
-	}
-	knownbug.ExpectFailure(t, "ST601", violation)
-	knownbug.ExpectAtMost(t, "ST601", "the repeated read count of the last 7 rounds", countRepeatedReads(2), 0)
+// newSubscriber returns a stream from round from on, without a connection.
+func newSubscriber(server *Server, from uint64) *subscriber {
+	return &subscriber{server: server, from: from, revision: server.store.GetRevision()}
 }
 
-// countConcurrentBulkRequests returns how many history requests a validator admits before it refuses one.
-func countConcurrentBulkRequests(t *testing.T, pairCount int) (requestCount int) {
-	synctest.Test(t, func(t *testing.T) {
-		server := newServerWithRounds(t, NewValidatorLimits(), pairCount, 1)
-		for ; requestCount < server.options.Limits.MaxBulkRequests; requestCount++ {
-			release, err := server.acquireBulkSlots(t.Context())
-			if err != nil {
-				require.ErrorContains(t, err, "concurrent bulk requests")
-				return
+func TestSubscribersAtOneRoundShareItBeyondTheCache(t *testing.T) {
+	const pairCount, roundCount = 4000, 9
+	server := newServerWithRounds(t, NewGatewayLimits(), pairCount, roundCount)
+	for _, cachedRounds := range []int{roundCount, 1} {
+		server.options.Limits.CachedRounds = cachedRounds
+		loaded := map[*encodedRound]bool{}
+		for range 2 {
+			for from := uint64(1); from < roundCount; from++ {
+				stream := newSubscriber(server, from)
+				round, _, err := stream.findNextRound(t.Context(), representation{pairs: []string{"BTC-USD"}})
+				require.NoError(t, err)
+				t.Cleanup(stream.releaseRound)
+				require.Equal(t, from, round.Header.Round)
+				loaded[round] = true
 			}
-			t.Cleanup(release)
 		}
+		require.Len(t, loaded, roundCount-1, "CachedRounds is %d", cachedRounds)
+	}
+}
+
+func TestReplaysLoadRoundsInAscendingPassesAndFreeTheirSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := NewValidatorLimits()
+		limits.MaxBulkRequests, limits.WorkerDutyPercent = 1, 100
+		server := newServerWithRounds(t, limits, 2, 8)
+		queue, served := server.oldReplays, make(chan uint64)
+		requestRounds := func(numbers ...uint64) {
+			for _, number := range numbers {
+				go func() {
+					round, release, err := queue.acquireRound(t.Context(), replayKey{number: number}, representation{})
+					if assert.NoError(t, err) {
+						served <- round.Header.Round
+						release()
+					}
+				}()
+				synctest.Wait()
+			}
+		}
+		// Round 1 holds the only slot, and the loader waits for it with round 2.
+		requestRounds(1, 2, 6, 4, 5, 4)
+		require.Equal(t, uint64(1), <-served)
+		synctest.Wait()
+		requestRounds(7, 3, 5)
+		for _, expected := range []uint64{2, 4, 4, 5, 5, 6, 3, 7} {
+			require.Equal(t, expected, <-served)
+		}
+
+		release, err := server.acquireBulkSlots(t.Context(), constantCost)
+		require.NoError(t, err)
+		_, _, err = queue.acquireRound(t.Context(), replayKey{number: 1}, representation{})
+		require.ErrorContains(t, err, "concurrent bulk requests")
+		release()
+		synctest.Wait()
+		require.Empty(t, queue.rounds)
+		require.Zero(t, queue.loaderCount)
 	})
-	return requestCount
+}
+
+func TestUrgentStepWaitsForOneResumedSubscriber(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := NewValidatorLimits()
+		limits.WorkerDutyPercent = 100
+		server, first := newServerWithRounds(t, limits, 50, 2), representation{pairs: []string{}}
+		holder := newSubscriber(server, 1)
+		round, _, err := holder.findNextRound(t.Context(), first)
+		require.NoError(t, err)
+		defer holder.releaseRound()
+
+		var requests sync.WaitGroup
+		unblocked, urgent, encodedCount := make(chan struct{}), httpserver.MarkUrgent(t.Context()), 0
+		startStep := func(ctx context.Context, step func()) {
+			requests.Go(func() { assert.NoError(t, server.workers.RunStep(ctx, func() error { step(); return nil })) })
+			synctest.Wait()
+		}
+		startStep(urgent, func() { <-unblocked })
+		for _, pair := range round.committee.Pairs {
+			requests.Go(func() {
+				stream := newSubscriber(server, 1)
+				_, _, err := stream.findNextRound(t.Context(), representation{pairs: []string{pair}})
+				assert.NoError(t, err)
+				stream.releaseRound()
+			})
+		}
+		synctest.Wait()
+		startStep(urgent, func() {
+			for index := range round.getPairTable() {
+				if round.getPairTable()[index].Load() != nil {
+					encodedCount++
+				}
+			}
+		})
+		close(unblocked)
+		requests.Wait()
+		require.Equal(t, 1, encodedCount)
+	})
+}
+
+func TestCompactResultsHaveABaseThatIsNotCached(t *testing.T) {
+	server := newServerWithRounds(t, NewValidatorLimits(), 3, 3)
+	round, err := server.rounds.loadAtOrAfter(2)
+	require.NoError(t, err)
+	parent, err := server.store.Round(1)
+	require.NoError(t, err)
+	expected := schema.AppendCompactFrame(nil, round.Round, schema.EncodeCompactResults(parent.Results, round.Results))
+	require.Equal(t, expected, round.selectCoding(parent.Header.Height).getFrame())
 }
 
 // A gateway requests rounds and transcripts concurrently, so its backfill needs two requests.
-func TestKnownOneHistoryRequestTakesAllSlotsOfAValidator(t *testing.T) {
-	requestCount := countConcurrentBulkRequests(t, 3200)
-	require.Positive(t, requestCount)
-	var violation error
-	if requestCount < 2 {
-		violation = fmt.Errorf("a validator with 3200 pairs admits %d history request, expected 2", requestCount)
-	}
-	knownbug.ExpectFailure(t, "ST603", violation)
-	knownbug.ExpectAtMost(t, "ST603", "the refused count of 2 requests at 1600 pairs", 2-countConcurrentBulkRequests(t, 1600), 0)
+func TestValidatorAdmitsConcurrentHistoryRequestsAtTheMostPairs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newServerWithRounds(t, NewValidatorLimits(), 16384, 1)
+		for cost, expectedCount := range map[responseCost]int{constantCost: 8, binaryRoundCost: 4, jsonRoundCost: 2, transcriptCost: 2} {
+			var releases []func()
+			for range expectedCount {
+				release, err := server.acquireBulkSlots(t.Context(), cost)
+				require.NoError(t, err, "cost is %+v", cost)
+				releases = append(releases, release)
+			}
+			_, err := server.acquireBulkSlots(t.Context(), cost)
+			require.ErrorContains(t, err, "concurrent bulk requests", "cost is %+v", cost)
+			for _, release := range releases {
+				release()
+			}
+		}
+	})
 }

@@ -52,7 +52,8 @@ type Limits struct {
 	// Workers read and encode history, each for at most WorkerDutyPercent of the time.
 	Workers           int
 	WorkerDutyPercent int
-	CachedRounds      int
+	// CachedRounds is also the lag up to which a stream precedes other history.
+	CachedRounds int
 	// MinHeapBytes spaces garbage collections. On the heap of a quiet gateway, a few MB, they would
 	// take half of the time of a range (journal/serving-load.md). It may be 0.
 	MinHeapBytes int
@@ -135,26 +136,62 @@ func isPastRoundRequest(r *http.Request) bool {
 	return strings.HasPrefix(r.URL.Path, "/v1/rounds") && r.URL.Path != "/v1/rounds/latest"
 }
 
-// acquireBulkSlots takes more of MaxBulkRequests the larger a transcript is. The wait is bounded
-// for streams too, or those that never read would queue ahead of everyone for minutes.
-func (s *Server) acquireBulkSlots(ctx context.Context) (release func(), err error) {
-	count := 1
-	if latest := s.store.Latest(); latest != nil {
-		memberCount := max(referenceMemberCount, 8*len(latest.Header.Counted))
-		count = max(1, len(latest.Results)*memberCount/(referencePairCount*referenceMemberCount))
+// responseCost estimates the memory that a response holds at a time, for each pair of the committee and for each report of a pair.
+type responseCost struct{ bytesPerPair, bytesPerReport int }
+
+var (
+	constantCost    = responseCost{}
+	binaryRoundCost = responseCost{bytesPerPair: 120}
+	jsonRoundCost   = responseCost{bytesPerPair: 480}
+	transcriptCost  = responseCost{bytesPerPair: 120, bytesPerReport: 20}
+)
+
+// slotBytes is the memory that one of MaxBulkRequests stands for.
+var slotBytes = transcriptCost.countBytes(referencePairCount, referenceMemberCount)
+
+func (c responseCost) countBytes(pairCount, memberCount int) int {
+	return pairCount * (c.bytesPerPair + memberCount*c.bytesPerReport)
+}
+
+// getCost returns the cost of a response with rounds.
+func (r representation) getCost() responseCost {
+	switch {
+	case r.withTranscripts:
+		return transcriptCost
+	case r.isBinary || r.isSmallSelection():
+		return binaryRoundCost
 	}
+	return jsonRoundCost
+}
+
+// countSlots returns at most half of MaxBulkRequests, because a gateway requests rounds and transcripts concurrently.
+func (s *Server) countSlots(cost responseCost) int {
+	latest := s.store.Latest()
+	if latest == nil {
+		return 1
+	}
+	byteCount := cost.countBytes(len(latest.Results), 8*len(latest.Header.Counted))
+	return max(1, min((byteCount+slotBytes/2)/slotBytes, s.options.Limits.MaxBulkRequests/2))
+}
+
+func (s *Server) newBulkLimitError() error {
+	return newOverloadError(fmt.Sprintf("%d concurrent bulk requests", s.options.Limits.MaxBulkRequests))
+}
+
+// acquireBulkSlots bounds the wait for streams too, or those that never read would queue ahead of everyone for minutes.
+func (s *Server) acquireBulkSlots(ctx context.Context, cost responseCost) (release func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, bulkQueueTimeout)
 	defer cancel()
-	if release, err = s.bulkSlots.Acquire(ctx, count); err != nil {
-		return nil, newOverloadError(fmt.Sprintf("%d concurrent bulk requests", s.options.Limits.MaxBulkRequests))
+	if release, err = s.bulkSlots.Acquire(ctx, s.countSlots(cost)); err != nil {
+		return nil, s.newBulkLimitError()
 	}
 	return release, nil
 }
 
 // limitBulk runs handle within the limit on responses that hold history in memory.
-func (s *Server) limitBulk(handle handlerFunc) handlerFunc {
+func (s *Server) limitBulk(cost responseCost, handle handlerFunc) handlerFunc {
 	return func(w http.ResponseWriter, r *request) error {
-		release, err := s.acquireBulkSlots(r.Context())
+		release, err := s.acquireBulkSlots(r.Context(), cost)
 		if err != nil {
 			return err
 		}
@@ -180,7 +217,7 @@ func (s *Server) limitRange(roundCount uint64, selected representation, handle h
 			return handle(w, r)
 		}
 	}
-	return s.limitBulk(handle)
+	return s.limitBulk(selected.getCost(), handle)
 }
 
 func countHeaderFieldBytes(header http.Header) (byteCount int) {

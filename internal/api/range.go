@@ -187,7 +187,9 @@ func (s *Server) countIntactRounds(ctx context.Context, span heightSpan, pairs [
 		var round *chain.Round
 		var committee *chain.Committee
 		err = s.workers.RunStep(ctx, func() (err error) {
-			round, committee, err = s.rounds.readRound(span.getHeight(intactCount))
+			if round, err = s.store.CheckRoundAtHeight(span.getHeight(intactCount)); err == nil {
+				committee, err = s.store.GetCommitteeOfRound(&round.Header)
+			}
 			return err
 		})
 		if err == nil && round.Header.CommitteeHash != checkedHash {

@@ -55,14 +55,13 @@ func (s *Server) getServedHeader() *chain.Header {
 // isHistory reports whether the first published round from number on precedes the latest one.
 func (s *Server) isHistory(number uint64) bool { return number <= s.getServedHeader().PreviousRound }
 
-// isRecent reports whether the rounds from number on fit in the cache, whose memory all requests share.
+// isRecent reports whether the rounds from number on are among the last CachedRounds.
 func (s *Server) isRecent(number uint64) bool {
 	return !s.isHistory(number) || number+uint64(s.options.Limits.CachedRounds) > s.store.LatestHeader().Round
 }
 
-// loadAtOrAfter returns the first published round from number on. Only the latest round is served
-// without a worker, so that history never delays it.
-func (s *Server) loadAtOrAfter(ctx context.Context, number uint64, selected representation) (*encodedRound, error) {
+// findLatestAtOrAfter returns the first published round from number on if that is the latest one, and nil if it is history.
+func (s *Server) findLatestAtOrAfter(number uint64) (*encodedRound, error) {
 	round, err := s.rounds.getLatest()
 	switch {
 	case err != nil:
@@ -71,6 +70,16 @@ func (s *Server) loadAtOrAfter(ctx context.Context, number uint64, selected repr
 		return nil, store.ErrNotPublished
 	case number > round.Header.PreviousRound:
 		return round, nil
+	}
+	return nil, nil
+}
+
+// loadAtOrAfter returns the first published round from number on. Only the latest round is served
+// without a worker, so that history never delays it.
+func (s *Server) loadAtOrAfter(ctx context.Context, number uint64, selected representation) (*encodedRound, error) {
+	round, err := s.findLatestAtOrAfter(number)
+	if round != nil || err != nil {
+		return round, err
 	}
 	err = s.workers.RunStep(ctx, func() error {
 		round, err = s.rounds.loadAtOrAfter(number)

@@ -72,6 +72,8 @@ type Server struct {
 	bulkSlots       *httpserver.Slots
 	subscriberSlots slotpool.Pool
 	fanOut          fanOut
+	// recentReplays has slots of its own, so that no read of history stops a stream that resumes after a short disconnection.
+	recentReplays, oldReplays *replayQueue
 }
 
 // New returns a server. It starts no goroutine.
@@ -121,6 +123,8 @@ func New(options Options) (*Server, error) {
 		bulkSlots: httpserver.NewSlots(limits.MaxBulkRequests),
 		fanOut:    fanOut{queues: map[<-chan struct{}]*waiterQueue{}},
 	}
+	s.recentReplays = newReplayQueue(httpserver.MarkUrgent(context.Background()), s, httpserver.NewSlots(limits.MaxBulkRequests))
+	s.oldReplays = newReplayQueue(context.Background(), s, s.bulkSlots)
 	s.history = newCommitteeHistory(&options, s.workers)
 	public := options.Registry
 	if !options.IsRegistryPublic {
@@ -152,24 +156,24 @@ func (s *Server) listRoutes() []route {
 		{"/v1/rounds/latest", []string{"min_round", "pairs", "format", "proof"}, markUrgent(s.serveLatestRound)},
 		{"/v1/rounds/{round}", []string{"pairs", "format", "proof", "tree_size"}, s.serveRound},
 		{"/v1/rounds", []string{"from", "from_ms", "to_ms", "limit", "pairs", "format", "transcripts", "proof", "tree_size"}, s.serveRange},
-		{"/v1/rounds/{round}/reveals", nil, s.limitBulk(s.serveReveals)},
+		{"/v1/rounds/{round}/reveals", nil, s.limitBulk(transcriptCost, s.serveReveals)},
 		{"/v1/rounds/{round}/certificate", nil, s.serveCertificate},
 		{"/v1/prices/{pair...}", []string{"round", "time_ms", "min_round", "last_priced", "proof", "tree_size"}, s.servePrice},
 		{"/v1/rates/{pair...}", []string{"round", "time_ms", "min_round", "proof", "tree_size"}, s.serveRate},
-		{"/v1/averages/{pair...}", []string{"from_ms", "to_ms"}, s.limitBulk(s.serveAverage)},
+		{"/v1/averages/{pair...}", []string{"from_ms", "to_ms"}, s.limitBulk(constantCost, s.serveAverage)},
 		{"/v1/calldata", []string{"pairs", "round", "after_ms", "min_round", "include_keys"}, s.serveCalldata},
-		{"/v1/candles/{pair...}", []string{"from_ms", "to_ms", "interval_ms", "limit"}, s.limitBulk(s.serveCandles)},
-		{"/v1/series/{pair...}", []string{"from_ms", "to_ms", "limit"}, s.limitBulk(s.serveSeries)},
+		{"/v1/candles/{pair...}", []string{"from_ms", "to_ms", "interval_ms", "limit"}, s.limitBulk(constantCost, s.serveCandles)},
+		{"/v1/series/{pair...}", []string{"from_ms", "to_ms", "limit"}, s.limitBulk(constantCost, s.serveSeries)},
 		{"/v1/pairs", []string{"min_round", "proof"}, markUrgent(s.servePairs)},
 		{"/v1/committees/{hash}", nil, markUrgent(s.serveCommittee)},
 		{"/v1/handovers", []string{"committee"}, markUrgent(s.serveHandovers)},
 		{streamPattern, []string{"from", "min_round", "pairs", "format", "transcripts", "proof"}, s.serveStream},
-		{"/v1/members/stats", []string{"from", "to"}, s.limitBulk(s.serveMemberStats)},
+		{"/v1/members/stats", []string{"from", "to"}, s.limitBulk(transcriptCost, s.serveMemberStats)},
 		{"/v1/history/{tree_size}/{index}", nil, markUrgent(s.serveHistoryProof)},
-		{"/v1/history/leaves", []string{"to", "limit"}, s.limitBulk(s.serveHistoryLeaves)},
+		{"/v1/history/leaves", []string{"to", "limit"}, s.limitBulk(constantCost, s.serveHistoryLeaves)},
 		{"/v1/restarts", []string{"after"}, markUrgent(s.serveRestarts)},
-		{"/v1/orphans", []string{"after"}, s.limitBulk(s.serveOrphans)},
-		{"/v1/orphans/{hash}", nil, s.limitBulk(s.serveOrphan)},
+		{"/v1/orphans", []string{"after"}, s.limitBulk(constantCost, s.serveOrphans)},
+		{"/v1/orphans/{hash}", nil, s.limitBulk(transcriptCost, s.serveOrphan)},
 		{"/v1/proposals", nil, s.serveProposals},
 		{"/v1/evidence", nil, s.serveEvidence},
 		{"/v1/forks", nil, markUrgent(s.serveForks)},

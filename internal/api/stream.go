@@ -52,6 +52,8 @@ type subscriber struct {
 	proofCommitteeHash chain.Hash
 	// urgentContext is the request's, marked once. Garbage from 10,000 subscribers would start a collection during their round.
 	urgentContext context.Context
+	// releaseReplay is not nil while the stream holds a round of a replayQueue.
+	releaseReplay func()
 }
 
 // serveStream turns a 503 into a comment for an EventSource, which would never reconnect after that status.
@@ -91,8 +93,9 @@ func (s *Server) runStream(w http.ResponseWriter, r *request) error {
 	if err := s.checkPairsExist(stream.prioritizeSteps(r.Context()), stream.selected.pairs); err != nil {
 		return err
 	}
-	// The binary form is the cheapest way to learn of an error before the status is sent.
-	if _, _, err := stream.findNextRound(r.Context(), representation{isBinary: true}); err != nil {
+	// An empty selection is the cheapest way to learn of an error before the status is sent.
+	_, _, err := stream.findNextRound(r.Context(), representation{pairs: []string{}})
+	if stream.releaseRound(); err != nil {
 		return err
 	}
 	header := w.Header()
@@ -156,7 +159,7 @@ func (u *subscriber) prioritizeSteps(ctx context.Context) context.Context {
 	return ctx
 }
 
-// findNextRound returns nil if the stream has to wait.
+// findNextRound returns nil if the stream has to wait. The caller calls releaseRound.
 func (u *subscriber) findNextRound(ctx context.Context, parts representation) (*encodedRound, staleness, error) {
 	if err := u.server.checkFork(); err != nil {
 		return nil, stale, err
@@ -169,13 +172,27 @@ func (u *subscriber) findNextRound(ctx context.Context, parts representation) (*
 		return round, age, err
 	}
 	isRecovered := u.server.options.Status().IsRecovered
-	round, err := u.server.loadAtOrAfter(u.prioritizeSteps(ctx), u.from, parts)
+	round, err := u.server.findLatestAtOrAfter(u.from)
+	if round == nil && err == nil {
+		queue := u.server.oldReplays
+		if u.isAtRecentRound() {
+			queue = u.server.recentReplays
+		}
+		round, u.releaseReplay, err = queue.acquireRound(ctx, replayKey{u.revision, u.from}, parts)
+	}
 	if errors.Is(err, store.ErrNotPublished) {
 		return nil, stale, nil
 	} else if err != nil {
 		return nil, stale, err
 	}
 	return round, u.server.computeStaleness(round, isRecovered), nil
+}
+
+func (u *subscriber) releaseRound() {
+	if u.releaseReplay != nil {
+		u.releaseReplay()
+		u.releaseReplay = nil
+	}
 }
 
 func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error) {
@@ -185,16 +202,8 @@ func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error)
 		return false, errSyncing
 	}
 	isLatest := u.from == 0 || !s.isHistory(u.from)
-	isBulk := !u.isAtRecentRound()
-	if isBulk {
-		release, err := s.acquireBulkSlots(ctx)
-		if err != nil {
-			return false, err
-		}
-		defer release()
-	}
-
 	round, age, err := u.findNextRound(ctx, u.selected)
+	defer u.releaseRound()
 	if round == nil {
 		return false, err
 	}
@@ -214,7 +223,8 @@ func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error)
 		if err := u.writeAndFlush(ancestry, u.getFrame(round)); err != nil || !u.selected.withTranscripts {
 			return true, err
 		}
-		return true, u.sendTranscript(ctx, round.Header.Round, isBulk)
+		u.releaseRound()
+		return true, u.sendTranscript(ctx, round.Header.Round)
 	}
 	u.extendDeadline()
 	err = writeBuffered(u.writer, func(body *bodyWriter) {
@@ -234,15 +244,13 @@ func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error)
 }
 
 // sendTranscript needs a bulk slot even for the latest round, because each subscriber has its own copy.
-func (u *subscriber) sendTranscript(ctx context.Context, number uint64, hasBulkSlot bool) error {
-	if !hasBulkSlot {
-		u.server.options.AwaitTranscript(ctx, number)
-		release, err := u.server.acquireBulkSlots(ctx)
-		if err != nil {
-			return err
-		}
-		defer release()
+func (u *subscriber) sendTranscript(ctx context.Context, number uint64) error {
+	u.server.options.AwaitTranscript(ctx, number)
+	release, err := u.server.acquireBulkSlots(ctx, transcriptCost)
+	if err != nil {
+		return err
 	}
+	defer release()
 	frame, err := u.server.appendTranscriptFrame(ctx, nil, number)
 	if err != nil {
 		return err

@@ -41,6 +41,8 @@ type Connection struct {
 	writeStart atomic.Int64
 	isExempt   atomic.Bool
 	isAborted  atomic.Bool
+	// hasUsedToken is true once the accept or a request has counted toward Options.RequestsPerSecond.
+	hasUsedToken atomic.Bool
 }
 
 // GetConnection returns the connection of a request's context, or nil if no Server accepted it.

@@ -286,7 +286,8 @@ func TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit(t *testing.T) {
 	})
 }
 
-func TestKnownReadsOnNewConnectionsDelayOtherRequests(t *testing.T) {
+// measureDelayBesideReaders returns the time of a request on a new connection, beside readerCount readers of history without keep-alive.
+func measureDelayBesideReaders(t *testing.T, readerCount int) (delay time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		listener := startPipeServer(t, Options{
 			MaxConnections: 256, RequestsPerSecond: 1000, Workers: NewWorkers(1, 25),
@@ -299,9 +300,9 @@ func TestKnownReadsOnNewConnectionsDelayOtherRequests(t *testing.T) {
 			return err
 		}
 		var readers sync.WaitGroup
-		for range 300 {
+		for range readerCount {
 			readers.Go(func() {
-				for range 5 {
+				for range 1500 / readerCount {
 					assert.NoError(t, fetchOnce("10"))
 				}
 			})
@@ -309,16 +310,36 @@ func TestKnownReadsOnNewConnectionsDelayOtherRequests(t *testing.T) {
 		time.Sleep(time.Second)
 		start := time.Now()
 		require.NoError(t, fetchOnce("20"))
-		delay := time.Since(start)
+		delay = time.Since(start)
 		readers.Wait()
 		require.Zero(t, listener.eventCounts[ConnectionRefused].Load())
+	})
+	return delay
+}
 
-		var violation error
-		if delay >= 20*time.Millisecond {
-			violation = fmt.Errorf("reads of history delayed the request by %s, expected under 20ms", delay)
+func TestReadsOnNewConnectionsDelayNoOtherRequestWhileSlotsAreFree(t *testing.T) {
+	require.Less(t, measureDelayBesideReaders(t, 200), 5*time.Millisecond)
+}
+
+func TestKnownReadsBeyondTheConnectionLimitDelayOtherRequests(t *testing.T) {
+	delay := measureDelayBesideReaders(t, 300)
+	var violation error
+	if delay >= 20*time.Millisecond {
+		violation = fmt.Errorf("reads of history delayed the request by %s, expected under 20ms", delay)
+	}
+	// At worst the request waits for one token of each reader without a slot, and then for its own.
+	knownbug.ExpectAtMost(t, "CL103", "the delay beside 300 readers", delay, 70*time.Millisecond)
+	knownbug.ExpectFailure(t, "CL103", violation)
+}
+
+func TestConnectionsWithoutARequestArePaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := startPipeServer(t, Options{MaxConnections: 256, RequestsPerSecond: 1000, Workers: NewWorkers(1, 25)}, nil)
+		for range 2000 {
+			require.NoError(t, listener.connect().Close())
 		}
-		// At worst the request waits for one token of each reader, and then for its own.
-		knownbug.ExpectAtMost(t, "CL103", "the delay beside 300 readers", delay, 301*time.Millisecond)
-		knownbug.ExpectFailure(t, "CL103", violation)
+		time.Sleep(time.Second)
+		// The free slots can fill before any of their connections has ended.
+		require.LessOrEqual(t, listener.eventCounts[ConnectionOpened].Load(), int64(1000+256+11))
 	})
 }

@@ -35,6 +35,9 @@ const (
 	// acceptRetryDelay follows a failed accept, such as at the system's open-file limit.
 	acceptRetryDelay = 100 * time.Millisecond
 
+	// The last MaxConnections/pacedSlotDivisor slots fill at the rate of requests, so that a queue waits instead of being refused.
+	pacedSlotDivisor = 16
+
 	// maxDisplacedConnections bounds those that another address has reset, and whose goroutines have not ended yet.
 	maxDisplacedConnections = 32
 	// displacementTimeout bounds the wait of Accept for one of them to end.
@@ -64,7 +67,7 @@ type Options struct {
 	MaxConnections int
 	// RefusalBody is the JSON body of the 503 that connections beyond MaxConnections get.
 	RefusalBody []byte
-	// RequestsPerSecond delays requests, and separately new connections, beyond that rate, because
+	// RequestsPerSecond delays requests, and separately connections without one, beyond that rate, because
 	// a refusal would cost as much CPU as an answer. 0 is unlimited.
 	RequestsPerSecond int
 	// IsDeferrable selects the requests that wait behind all others at that rate.
@@ -148,7 +151,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if s.requestQueue != nil && s.waitForRate(r) != nil {
 		panic(http.ErrAbortHandler)
 	}
-	GetConnection(r.Context()).unchargedCPUTime.Store(0)
+	connection := GetConnection(r.Context())
+	connection.unchargedCPUTime.Store(0)
+	connection.hasUsedToken.Store(true)
 	s.options.Handler.ServeHTTP(w, r)
 }
 
@@ -166,9 +171,7 @@ func (s *Server) waitForRate(r *http.Request) error {
 // waiting in the accept queue, unless it can reset one of an address that holds more. It fails only when the listener is closed.
 func (s *Server) Accept() (net.Conn, error) {
 	for {
-		if s.acceptLimiter != nil {
-			time.Sleep(s.acceptLimiter.Reserve().Delay())
-		}
+		isPaced := s.waitForAcceptRate()
 		socket, err := s.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return nil, err
@@ -178,11 +181,29 @@ func (s *Server) Accept() (net.Conn, error) {
 			continue
 		}
 		if connection := (&Connection{Conn: socket, server: s}); s.admitConnection(connection) {
+			connection.hasUsedToken.Store(isPaced)
 			limitUnsentData(socket)
 			return connection, nil
 		}
 		s.refuseConnection(socket)
 	}
+}
+
+// waitForAcceptRate reports whether it has taken a token. While slots are free, the token of a connection's first request also covers
+// its accept, so that requests wait where their class is known. A connection that ends without any token is charged then.
+func (s *Server) waitForAcceptRate() (hasTakenToken bool) {
+	if s.acceptLimiter == nil {
+		return false
+	}
+	s.mutex.Lock()
+	isNearlyFull := len(s.connections) >= s.options.MaxConnections-s.options.MaxConnections/pacedSlotDivisor-1
+	s.mutex.Unlock()
+	tokenCount, now := 0, time.Now()
+	if isNearlyFull {
+		tokenCount = 1
+	}
+	time.Sleep(s.acceptLimiter.ReserveN(now, tokenCount).DelayFrom(now))
+	return isNearlyFull
 }
 
 func (s *Server) admitConnection(connection *Connection) bool {
@@ -224,6 +245,9 @@ func (s *Server) waitForDisplacedConnections() bool {
 
 func (s *Server) trackConnection(connection net.Conn, state http.ConnState) {
 	if state == http.StateClosed || state == http.StateHijacked {
+		if s.acceptLimiter != nil && !connection.(*Connection).hasUsedToken.Load() {
+			s.acceptLimiter.Reserve()
+		}
 		s.connectionSlots.Release(connection.(*Connection).slot)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

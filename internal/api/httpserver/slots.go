@@ -29,18 +29,32 @@ func NewSlots(capacity int) *Slots {
 	return &Slots{capacity: int64(capacity), free: semaphore.NewWeighted(int64(capacity))}
 }
 
-// Acquire waits for count slots, or for all if there are fewer, for the request of ctx.
+// Acquire is Reserve and WatchHolder for the request of ctx.
 func (s *Slots) Acquire(ctx context.Context, count int) (release func(), err error) {
+	releaseSlots, err := s.Reserve(ctx, count)
+	if err != nil {
+		return nil, err
+	}
+	stopWatching := s.WatchHolder(ctx)
+	return func() { stopWatching(); releaseSlots() }, nil
+}
+
+// Reserve waits for count slots, or for all if there are fewer. Each request that uses them must call WatchHolder.
+func (s *Slots) Reserve(ctx context.Context, count int) (release func(), err error) {
 	weight := min(int64(count), s.capacity)
 	if !s.free.TryAcquire(weight) {
 		s.waiterCount.Add(1)
-		err := s.free.Acquire(ctx, weight)
-		s.waiterCount.Add(-1)
-		if err != nil {
+		defer s.waiterCount.Add(-1)
+		if err := s.free.Acquire(ctx, weight); err != nil {
 			return nil, err
 		}
 	}
-	connection, isReleased := GetConnection(ctx), false
+	return func() { s.free.Release(weight) }, nil
+}
+
+// WatchHolder disconnects the client of ctx if it does not read while a request waits for slots, until stop is called.
+func (s *Slots) WatchHolder(ctx context.Context) (stop func()) {
+	connection, isStopped := GetConnection(ctx), false
 	var mutex sync.Mutex
 	var timer *time.Timer
 	mutex.Lock()
@@ -49,7 +63,7 @@ func (s *Slots) Acquire(ctx context.Context, count int) (release func(), err err
 		mutex.Lock()
 		defer mutex.Unlock()
 		switch {
-		case isReleased:
+		case isStopped:
 		case s.waiterCount.Load() > 0 && connection.isBlocked(maxContendedWriteTime):
 			connection.abort()
 		default:
@@ -59,8 +73,7 @@ func (s *Slots) Acquire(ctx context.Context, count int) (release func(), err err
 	return func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		isReleased = true
+		isStopped = true
 		timer.Stop()
-		s.free.Release(weight)
-	}, nil
+	}
 }
