@@ -87,8 +87,8 @@ func recomputeRound(snapshot *Snapshot, parent *chain.Header, transcript *chain.
 }
 
 // AuditBundle verifies and recomputes a bundle. It reads but never writes options.CheckpointFile. It first advances that
-// checkpoint from any options.Endpoints. It needs one proof from them if the checkpoint shows that every signer of the bundle
-// has retired, or a restart that may have dropped the round.
+// checkpoint from any options.Endpoints, and fails if none of them answers. It needs one proof from them if the checkpoint shows that
+// every signer of the bundle has retired, or a restart that may have dropped the round.
 func AuditBundle(options Options, bundle *Bundle) (*Audit, error) {
 	if bundle.FormatVersion < 1 || bundle.FormatVersion > bundleFormatVersion {
 		return nil, fmt.Errorf("bundle has format_version %d, expected 1 to %d: %w",
@@ -123,7 +123,10 @@ func AuditBundle(options Options, bundle *Bundle) (*Audit, error) {
 // verifyBundleHeader checks that the round of bundle does not rest on retired keys alone, and that no later restart has dropped it.
 func (c *Client) verifyBundleHeader(ctx context.Context, bundle *Bundle) error {
 	if len(c.pool.Endpoints) > 0 {
-		c.refreshRoot(ctx)
+		// The old checkpoint may precede the retirement or restart that the endpoints would show.
+		if _, err := c.readLatestRound(ctx); err != nil {
+			return fmt.Errorf("cannot advance the checkpoint; omit the endpoints (--url) to audit offline: %w", err)
+		}
 	}
 	header, root := &bundle.Round.CertifiedHeader, c.trust.GetCheckpoint()
 	anchor := cmp.Or(bundle.Anchor, header)

@@ -47,10 +47,7 @@ func (c *Client) GetPriceHistory(ctx context.Context, pair string, from uint64, 
 	if err := cmp.Or(err, checkRange(from, limit)); err != nil {
 		return nil, err
 	}
-	results, err := readPage(ctx, c, from, limit, func(ctx context.Context, e *apiclient.Client) ([]pairResult, bool, error) {
-		results, err := c.fetchPairRange(ctx, e, pair, from, limit)
-		return results, len(results) == limit, err
-	})
+	results, err := c.readPairResults(ctx, pair, from, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -63,6 +60,27 @@ func (c *Client) GetPriceHistory(ctx context.Context, pair string, from uint64, 
 		entries[index] = HistoryEntry{result.header.Round, c.genesis.QuoteTimeMs(result.header), result.header.Incarnation, price, reason}
 	}
 	return entries, nil
+}
+
+// readPairResults returns 1 to limit consecutive results, from as many pages as it takes. It omits the error of a later page,
+// which the caller's next read then gets.
+func (c *Client) readPairResults(ctx context.Context, pair string, from uint64, limit int) (results []pairResult, _ error) {
+	for pageLimit := c.computePageLimit(); len(results) < limit; from = results[len(results)-1].header.Round + 1 {
+		pageLimit = min(pageLimit, limit-len(results))
+		page, err := readShrinkingPage(ctx, &pageLimit, func(limit int) ([]pairResult, error) {
+			return readPage(ctx, c, from, limit, func(ctx context.Context, e *apiclient.Client) ([]pairResult, bool, error) {
+				page, err := c.fetchPairRange(ctx, e, pair, from, limit)
+				return page, len(page) == limit, err
+			})
+		})
+		if err != nil && (len(results) == 0 || ctx.Err() != nil || cmp.Or(c.trust.CheckRoot(), c.checkTruncation(ctx)) != nil) {
+			return nil, err
+		}
+		if results = append(results, page...); len(page) < pageLimit {
+			break
+		}
+	}
+	return results, nil
 }
 
 // getPairResult takes a normalized pair.

@@ -68,8 +68,10 @@ func (c *Client) GetRounds(ctx context.Context, from uint64, limit int) ([]*Snap
 	if err := checkRange(from, limit); err != nil {
 		return nil, err
 	}
-	page, err := readPage(ctx, c, from, limit, func(ctx context.Context, e *apiclient.Client) ([]*Snapshot, bool, error) {
-		return c.fetchRange(ctx, e, from, limit)
+	page, err := readShrinkingPage(ctx, new(min(limit, c.computePageLimit())), func(limit int) ([]*Snapshot, error) {
+		return readPage(ctx, c, from, limit, func(ctx context.Context, e *apiclient.Client) ([]*Snapshot, bool, error) {
+			return c.fetchRange(ctx, e, from, limit)
+		})
 	})
 	if err != nil {
 		return nil, err

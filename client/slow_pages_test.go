@@ -1,9 +1,8 @@
 package client_test
 
 import (
-	"fmt"
 	"net/http"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,46 +10,87 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
-// In virtual time, the whole range exceeds the request timeout of 5 s, as 1,000 rounds of 16,384 pairs do at a validator.
-func TestKnownHistoryPageDoesNotShrinkAfterATimeout(t *testing.T) {
-	const roundCount, delayPerRound = 20, 400 * time.Millisecond
-	network := newNetwork(roundCount)
-	synctest.Test(t, func(t *testing.T) {
-		var rangeRequestCount atomic.Int64
-		host := newMemoryHost(network)
-		oracle := newMemoryClient(t, network, client.Options{}, func(request *http.Request) (*http.Response, error) {
-			if request.URL.Path == "/v1/rounds" {
-				rangeRequestCount.Add(1)
-				if !ctxtime.Sleep(request.Context(), time.Duration(parseParameter(request, "limit"))*delayPerRound) {
-					return nil, request.Context().Err()
-				}
+// rangeReaders read the rounds from 1 to lastRound through each method that sends pages.
+var rangeReaders = map[string]func(t *testing.T, oracle *client.Client, network *apitest.Network, lastRound uint64) error{
+	"history": func(t *testing.T, oracle *client.Client, network *apitest.Network, lastRound uint64) error {
+		nextRound := uint64(1)
+		for entry, err := range oracle.ReadPriceHistoryByRound(t.Context(), "BTC-USD", 1, lastRound) {
+			if err != nil {
+				return err
 			}
-			return host(request)
-		})
-		countEntries := func(lastRound uint64) (entryCount int, _ error) {
-			for _, err := range oracle.ReadPriceHistoryByRound(t.Context(), "BTC-USD", 1, lastRound) {
-				if err != nil {
-					return entryCount, err
-				}
-				entryCount++
-			}
-			return entryCount, nil
+			require.Equal(t, nextRound, entry.Round)
+			require.Equal(t, network.Rounds[nextRound].Results[0].Price.String(), entry.Price.Value.String())
+			nextRound++
 		}
-		entryCount, err := countEntries(roundCount / 2)
-		require.NoError(t, err)
-		require.Equal(t, roundCount/2, entryCount)
+		require.Equal(t, lastRound+1, nextRound)
+		return nil
+	},
+	"average": func(t *testing.T, oracle *client.Client, network *apitest.Network, lastRound uint64) error {
+		from, to := network.Rounds[1].Header.TimestampMs, network.Rounds[lastRound].Header.TimestampMs
+		_, err := oracle.GetAverage(t.Context(), "BTC-USD", time.UnixMilli(from), time.UnixMilli(to))
+		return err
+	},
+	"rounds": func(t *testing.T, oracle *client.Client, _ *apitest.Network, lastRound uint64) error {
+		_, err := oracle.GetRounds(t.Context(), 1, int(lastRound))
+		return err
+	},
+}
 
-		rangeRequestCount.Store(0)
-		var violation error
-		if entryCount, err = countEntries(roundCount); err != nil {
-			require.ErrorIs(t, err, client.ErrUnavailable)
-			violation = fmt.Errorf("the history ended after %d of %d rounds: %w", entryCount, roundCount, err)
+// newSlowClient has one endpoint that needs delayPerRound for each round of a range. listLimits returns the limits of those requests.
+func newSlowClient(t *testing.T, network *apitest.Network, delayPerRound time.Duration) (_ *client.Client, listLimits func() []uint64) {
+	var mutex sync.Mutex
+	var limits []uint64
+	host := newMemoryHost(network)
+	oracle := newMemoryClient(t, network, client.Options{}, func(request *http.Request) (*http.Response, error) {
+		if limit := parseParameter(request, "limit"); request.URL.Path == "/v1/rounds" {
+			mutex.Lock()
+			limits = append(limits, limit)
+			mutex.Unlock()
+			if !ctxtime.Sleep(request.Context(), time.Duration(min(limit, uint64(len(network.Rounds))))*delayPerRound) {
+				return nil, request.Context().Err()
+			}
 		}
-		knownbug.ExpectFailure(t, "ST602", violation)
-		knownbug.ExpectAtMost(t, "ST602", "the range request count", rangeRequestCount.Load(), 1)
+		return host(request)
+	})
+	return oracle, func() []uint64 {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return limits
+	}
+}
+
+func TestHistoryPageShrinksOnceAfterATimeout(t *testing.T) {
+	const roundCount = 130
+	network := newNetwork(roundCount)
+	for name, readRange := range rangeReaders {
+		synctest.Test(t, func(t *testing.T) {
+			// The whole range exceeds the request timeout of 5 s, and an eighth of the largest page does not.
+			oracle, _ := newSlowClient(t, network, 39*time.Millisecond)
+			require.NoError(t, readRange(t, oracle, network, roundCount), name)
+
+			oracle, listLimits := newSlowClient(t, network, time.Hour)
+			require.ErrorIs(t, readRange(t, oracle, network, roundCount), client.ErrUnavailable, name)
+			require.Len(t, listLimits(), 2, name)
+		})
+	}
+}
+
+func TestHistoryPageHasFewerRoundsWithManyPairs(t *testing.T) {
+	network := apitest.NewNetwork(4, 16384, genesisTime)
+	network.AddRounds(1)
+	synctest.Test(t, func(t *testing.T) {
+		oracle, listLimits := newSlowClient(t, network, 0)
+		_, err := oracle.GetPriceHistory(t.Context(), "BTC-USD", 1, client.MaxRangeRounds)
+		require.NoError(t, err)
+		_, err = oracle.GetRounds(t.Context(), 1, client.MaxRangeRounds)
+		require.NoError(t, err)
+		from := time.UnixMilli(network.Tip.Header.TimestampMs)
+		_, err = oracle.GetAverage(t.Context(), "BTC-USD", from, from.Add(time.Hour))
+		require.ErrorIs(t, err, client.ErrNotPublished)
+		require.Equal(t, []uint64{64, 64, 64}, listLimits()[:3])
 	})
 }

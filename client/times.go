@@ -185,7 +185,7 @@ func (c *Client) GetRecentAverage(ctx context.Context, pair string, duration tim
 
 // readWindow extends results, which may be empty or start before window, to the first round at or after its end.
 func (c *Client) readWindow(ctx context.Context, window pairWindow, results []pairResult) ([]pairResult, error) {
-	for {
+	for pageLimit := c.computePageLimit(); ; {
 		var parent *chain.Header
 		if len(results) > 0 {
 			if parent = results[len(results)-1].header; parent.TimestampMs >= window.toMs {
@@ -193,10 +193,12 @@ func (c *Client) readWindow(ctx context.Context, window pairWindow, results []pa
 			}
 			window.fromMs = min(window.fromMs, parent.TimestampMs)
 		}
-		attempt := func(ctx context.Context, e *apiclient.Client) ([]pairResult, error) {
-			return c.fetchWindowPart(ctx, e, window, parent)
-		}
-		part, err := readHistory(ctx, c, failover.BulkRead, c.genesis.RoundAt(window.toMs)+1, attempt)
+		part, err := readShrinkingPage(ctx, &pageLimit, func(limit int) ([]pairResult, error) {
+			attempt := func(ctx context.Context, e *apiclient.Client) ([]pairResult, error) {
+				return c.fetchWindowPart(ctx, e, window, parent, limit)
+			}
+			return readHistory(ctx, c, failover.BulkRead, c.genesis.RoundAt(window.toMs)+1, attempt)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -233,14 +235,14 @@ func (c *Client) checkWindow(window time.Duration) error {
 }
 
 // fetchWindowPart returns the results after parent, or the first ones if parent is nil, up to the end of
-// window or at least MaxRangeRounds. Short pages therefore gain no time, and the next endpoint never
+// window or at least limit. Short pages therefore gain no time, and the next endpoint never
 // continues from a first round that no successor has proven to be the window's.
 func (c *Client) fetchWindowPart(
-	ctx context.Context, e *apiclient.Client, window pairWindow, parent *chain.Header,
+	ctx context.Context, e *apiclient.Client, window pairWindow, parent *chain.Header, limit int,
 ) ([]pairResult, error) {
 	var results []pairResult
-	for len(results) < MaxRangeRounds && (parent == nil || parent.TimestampMs < window.toMs) {
-		page, err := c.fetchWindowPage(ctx, e, window, parent)
+	for len(results) < limit && (parent == nil || parent.TimestampMs < window.toMs) {
+		page, err := c.fetchWindowPage(ctx, e, window, parent, limit)
 		switch isAfterShortPage := len(results) > 0; {
 		// A timeout would earn a longer attempt. An endpoint that catches up may have stored rounds before the window since its last page.
 		case isAfterShortPage && (ctx.Err() != nil || err == nil && page[0].header.TimestampMs <= window.fromMs):
@@ -260,13 +262,13 @@ func (c *Client) fetchWindowPart(
 }
 
 func (c *Client) fetchWindowPage(
-	ctx context.Context, e *apiclient.Client, window pairWindow, parent *chain.Header,
+	ctx context.Context, e *apiclient.Client, window pairWindow, parent *chain.Header, limit int,
 ) ([]pairResult, error) {
 	endMs := max(window.toMs-1, 1)
 	if parent == nil {
-		return c.fetchPairResults(ctx, e, window.pair, fmt.Sprintf("from_ms=%d&to_ms=%d", max(window.fromMs, 1), endMs), MaxRangeRounds)
+		return c.fetchPairResults(ctx, e, window.pair, fmt.Sprintf("from_ms=%d&to_ms=%d", max(window.fromMs, 1), endMs), limit)
 	}
-	page, err := c.fetchPairResults(ctx, e, window.pair, fmt.Sprintf("from=%d&to_ms=%d", parent.Round+1, endMs), MaxRangeRounds)
+	page, err := c.fetchPairResults(ctx, e, window.pair, fmt.Sprintf("from=%d&to_ms=%d", parent.Round+1, endMs), limit)
 	switch {
 	case errors.Is(err, apiclient.ErrEmptyRange):
 		return nil, newUnprovenError(parent, window.toMs)

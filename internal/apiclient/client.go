@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -135,7 +136,10 @@ func (c *Client) getIfModified(ctx context.Context, path, entityTag string, read
 	}
 	defer response.Body.Close()
 
-	if err := read(response); err != nil {
+	if err := read(response); errors.Is(err, net.ErrClosed) && ctx.Err() != nil {
+		// net/http can report the closing of the connection instead of the timeout that has caused it.
+		return MarkUnavailable(context.Cause(ctx))
+	} else if err != nil {
 		return err
 	}
 	c.responseCount.Add(1)

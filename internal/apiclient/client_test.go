@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -175,4 +176,16 @@ func TestOnlyAVerifiedLatestRoundMakesRequestsConditional(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"", "", `"1"`}, conditions)
+}
+
+func TestConnectionThatATimeoutHasClosedIsReportedAsThatTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newMemoryClient(t, "http://127.0.0.1:1", func(http.ResponseWriter, *http.Request) {})
+		err := c.Get(t.Context(), "/v1/rounds", func(*http.Response) error {
+			time.Sleep(2 * DefaultTimeout)
+			return MarkUnavailable(net.ErrClosed)
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.ErrorIs(t, err, trust.ErrUnavailable)
+	})
 }

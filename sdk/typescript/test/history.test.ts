@@ -2,8 +2,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { GapError, StaleError } from "../src/index.js";
 import type { Round } from "../src/chain/schema.js";
+import { TimeoutError } from "../src/util/cancellation.js";
 import * as chain from "./support/chain.js";
-import { createCheckpoint, createClient, type MockOptions, startMockNode } from "./support/mock-node.js";
+import { createCheckpoint, createClient, type MockOptions, recordRequests, startMockNode } from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";
 
 const { firstCommittee, secondCommittee, thirdCommittee, genesis, signRound, validChain } = chain;
@@ -200,4 +201,36 @@ test("a window with more rounds than periods is read to its end", async (context
   ]);
   const node = await startMockNode(context, chain.extendChain(genesis.header, firstCommittee, entries));
   assert.equal((await createClient([node]).client.getAverage("OLD-USD", getTimeMs(1) + 1, getTimeMs(1) + 8)).value, "4");
+});
+
+test("a page shrinks once after a timeout", async (context) => {
+  // The mock rejects as an aborted fetch does, so that no real timer decides the test.
+  const limits: number[] = [];
+  let maxLimit = 2;
+  const realFetch = globalThis.fetch;
+  context.mock.method(globalThis, "fetch", (url: URL, init: RequestInit) => {
+    const limit = Number(url.searchParams.get("limit"));
+    if (url.pathname === "/v1/rounds" && limit > 1) limits.push(limit);
+    return url.pathname === "/v1/rounds" && limit > maxLimit ? Promise.reject(new TimeoutError("timeout")) : realFetch(url, init);
+  });
+  const { client } = createClient([await startMockNode(context, validChain)]);
+  assert.deepEqual(
+    (await client.getRounds(1, 16)).map(({ round }) => round),
+    [1, 2, 3, 6, 7, 8],
+  );
+  assert.deepEqual(limits.splice(0), [16, 2, 2, 2, 2]);
+
+  maxLimit = 1;
+  await assert.rejects(client.getRounds(1, 1000), { code: "unavailable" });
+  assert.deepEqual(limits, [1000, 125]);
+});
+
+test("a page has fewer rounds if a committee has many pairs", async (context) => {
+  const recorder = recordRequests();
+  const pairs = Array.from({ length: 16_384 }, (_, index) => `X${index}-USD`);
+  const { document } = chain.createCommittee(1, pairs, firstCommittee.document.previous_hash);
+  const largeGenesis = JSON.stringify({ ...(JSON.parse(chain.genesisText) as object), committee: document });
+  const { client } = createClient([await startMockNode(context, [], recorder)], { genesis: largeGenesis });
+  await assert.rejects(client.getRounds(1, 1000, { pairs: ["X1-USD"] }), { code: "not_published" });
+  assert.match(recorder.requests.join(" "), /limit=64\b/);
 });

@@ -6,10 +6,15 @@ import { extractHeader, type Header, MAX_RANGE_ROUNDS, type Pairs, type Round } 
 import { ignoreEndpointError, type Source } from "../transport/endpoint.js";
 import { fetchPage, fetchRound } from "../transport/routes.js";
 import type { Snapshot } from "../trust/snapshot.js";
-import { runWithTimeout, yieldToEventLoop } from "../util/cancellation.js";
+import { runWithTimeout, TimeoutError, yieldToEventLoop } from "../util/cancellation.js";
 import { BeforeFirstRoundError, NotPublishedError, UnknownError, UnverifiableError } from "../util/errors.js";
 import { requestFromAny } from "./hedging.js";
 import { type RoundSelection, selectResult, type Verifier } from "./verifier.js";
+
+/** Bounds the results of all pairs in the rounds of one request. A node reads them all, also for one pair. */
+const MAX_PAGE_RESULT_COUNT = 1 << 20;
+/** Divides the rounds of a page after a timeout. */
+const PAGE_SHRINK_FACTOR = 8;
 
 /** At most `limit` rounds from round `from` on. */
 type NumberRange = RoundSelection & { from: number; limit: number };
@@ -28,13 +33,17 @@ function checkRangeStart(first: Header, second: Header | undefined, range: Numbe
     throw new UnverifiableError(`round ${first.round} is not the newest at time ${range.fromMs}`);
 }
 
-/** Returns how many rounds of any known committee fit in one response. */
+/** Returns how many rounds of any known committee fit in one response, which a node can read well within the timeout. */
 function computePageLimit({ trust }: Verifier, pairs: Pairs): number {
-  const roundLengths = [...trust.committees.values()].map((committee) =>
-    computeRoundLength(committee.members.length, (pairs ?? committee.pairs).length, pairs !== undefined),
-  );
-  return Math.min(MAX_RANGE_ROUNDS, Math.floor(MAX_JSON_LENGTH / Math.max(...roundLengths)));
+  const limits = [...trust.committees.values()].flatMap((committee) => [
+    MAX_JSON_LENGTH / computeRoundLength(committee.members.length, (pairs ?? committee.pairs).length, pairs !== undefined),
+    MAX_PAGE_RESULT_COUNT / committee.pairs.length,
+  ]);
+  return Math.floor(Math.min(MAX_RANGE_ROUNDS, ...limits));
 }
+
+const isRequestTimeout = (error: unknown, { signal }: Source) =>
+  signal?.aborted !== true && error instanceof Error && error.cause instanceof TimeoutError;
 
 /** Asks all endpoints at once for the certificate of the verified `base`, because the one that has served it can withhold that. */
 function findCertifiedBase(verifier: Verifier, source: Source, base: Round, selection: RoundSelection) {
@@ -85,13 +94,21 @@ export async function* readRange(verifier: Verifier, source: Source, range: Numb
   // Timestamps are about a period apart, and a window needs a round on each side. If it has more, another page follows.
   const windowRoundCount = "toMs" in range ? Math.ceil((range.toMs - range.fromMs) / verifier.genesis.periodMs) + 3 : Infinity;
   let last: Round | undefined;
+  let loweredLimit = Infinity;
   while (remainingCount > 0 && (last?.timestamp_ms ?? -1) < toMs) {
-    const limit = Math.min(remainingCount, windowRoundCount, computePageLimit(verifier, pairs));
+    const limit = Math.min(remainingCount, windowRoundCount, loweredLimit, computePageLimit(verifier, pairs));
     const start = last ? { from: last.round + 1 } : "from" in range ? { from: range.from } : { from_ms: range.fromMs };
     const query = { ...start, to_ms: "toMs" in range ? Math.max(toMs - 1, range.fromMs) : undefined, pairs };
-    const { rounds, isFull } = await verifier.fetchWithProof(source, (treeQuery) =>
-      fetchPage(source, { ...query, ...treeQuery, ...verifier.proofQuery }, limit),
-    );
+    const fetchRounds = (count: number) =>
+      verifier.fetchWithProof(source, (treeQuery) =>
+        fetchPage(source, { ...query, ...treeQuery, ...verifier.proofQuery }, count),
+      );
+    // A page is repeated only once, so a hung endpoint costs two timeouts.
+    const { rounds, isFull } = await fetchRounds(limit).catch((error: unknown) => {
+      if (limit < 2 * PAGE_SHRINK_FACTOR || !isRequestTimeout(error, source)) throw error;
+      loweredLimit = Math.floor(limit / PAGE_SHRINK_FACTOR);
+      return fetchRounds(loweredLimit);
+    });
     const [first, second] = rounds;
     if (first === undefined) break;
     if (last === undefined) checkRangeStart(first, second, range);

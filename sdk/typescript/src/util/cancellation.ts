@@ -4,6 +4,9 @@ const TIME_SLICE_MS = 10;
 
 export type Signal = AbortSignal | undefined;
 
+/** The reason with which the timeout of a RequestScope aborts its signal. */
+export class TimeoutError extends UnavailableError {}
+
 /** The lifetime of a request or a wait: it ends on the caller's signal, on a timeout or on `close`. */
 export class RequestScope {
   readonly #controller = new AbortController();
@@ -22,7 +25,7 @@ export class RequestScope {
 
   startTimeout(timeoutMs: number): void {
     this.#timer = setTimeout(() => {
-      this.#controller.abort(new UnavailableError(`timeout after ${Math.round(timeoutMs)} ms`));
+      this.#controller.abort(new TimeoutError(`timeout after ${Math.round(timeoutMs)} ms`));
     }, timeoutMs);
   }
 
