@@ -28,6 +28,8 @@ const (
 	backfillWindowSize  = 256
 	// backfillCheckInterval exceeds the time of a page of rounds.
 	backfillCheckInterval = time.Second
+	// scanInterval separates the searches of new rounds for transcripts that followTranscripts has given up.
+	scanInterval = time.Minute
 	// fullScanInterval separates the searches for transcripts that were deleted from the disk.
 	fullScanInterval = 6 * time.Hour
 )
@@ -44,7 +46,7 @@ func (g *gateway) awaitTranscript(ctx context.Context, round uint64) {
 
 // followTranscripts fetches the transcripts of the newest rounds as they arrive. It runs beside
 // fillTranscripts, so that a long backfill does not delay an audit of a new round. It wakes that task after a truncation,
-// and after a catch-up whose transcripts it does not store itself, because that task reads every header from the oldest missing one on.
+// and after a catch-up whose transcripts it does not store itself.
 func (g *gateway) followTranscripts(ctx context.Context) {
 	var previousHeight, previousRevision uint64
 	historysync.RunWithRetries(ctx, g.store.Changed, func() bool {
@@ -71,22 +73,31 @@ func (g *gateway) observeHistoryChange() {
 	g.historyChanged.Notify()
 }
 
-// fillTranscripts fetches older transcripts, after a start, a catch-up, a backfill or damage.
+// fillTranscripts fetches older transcripts, after a start, a catch-up, a backfill or damage. A wakeup searches only the new rounds.
 func (g *gateway) fillTranscripts(ctx context.Context) {
-	// Every readable, retained round below nextHeight has its transcript.
+	// Every readable, retained round below nextHeight has its transcript, or is in missing.
 	var nextHeight uint64
-	fullScanAt := time.Now().Add(fullScanInterval)
-	historysync.RunWithRetries(ctx, func() <-chan struct{} { return g.historyChanged }, func() bool {
+	var missing missingTranscripts
+	fetch := func(run heightRange) []heightRange { return g.backfillTranscripts(ctx, run) }
+	for fullScanAt := time.Now().Add(fullScanInterval); ctx.Err() == nil; {
 		g.waitForCatchUp(ctx)
 		g.waitForRoundBackfill(ctx)
 		if g.hasNewHistory.Swap(false) || time.Now().After(fullScanAt) {
-			nextHeight, fullScanAt = 0, time.Now().Add(fullScanInterval)
+			nextHeight, missing, fullScanAt = 0, missingTranscripts{}, time.Now().Add(fullScanInterval)
 		}
-		nextHeight = slices.Min(append(g.store.TakeDamagedTranscripts(), nextHeight))
-		latestHeight := g.store.LatestHeight()
-		nextHeight = g.backfillTranscripts(ctx, max(nextHeight, g.getFirstTranscriptHeight()), latestHeight)
-		return nextHeight > latestHeight
-	})
+		for _, height := range g.store.TakeDamagedTranscripts() {
+			missing.addRanges(0, []heightRange{{height, height}}, 0)
+		}
+		startedAt, latestHeight := time.Now(), g.store.LatestHeight()
+		missing.addRanges(0, fetch(heightRange{nextHeight, latestHeight}), time.Since(startedAt))
+		nextHeight = latestHeight + 2
+		missing.retryDueRanges(fetch)
+		select {
+		case <-ctx.Done():
+		case <-g.historyChanged:
+		case <-time.After(missing.computeDelay(scanInterval)):
+		}
+	}
 }
 
 // waitForCatchUp gives rounds priority over transcripts.
@@ -111,9 +122,9 @@ func (g *gateway) waitForRoundBackfill(ctx context.Context) {
 
 // backfillTranscripts works in windows, newest first. After a window of which no upstream has
 // anything, usually because they have pruned it, it asks for two transcripts of each window that
-// lacks all, until one arrives. It returns the lowest height that is still missing, or the one after highHeight.
-func (g *gateway) backfillTranscripts(ctx context.Context, lowHeight, highHeight uint64) uint64 {
-	missingHeight, storedCount, isProbing := highHeight+2, 0, false
+// lacks all, until one arrives. It returns the range of each window in which some are still missing.
+func (g *gateway) backfillTranscripts(ctx context.Context, run heightRange) (incomplete []heightRange) {
+	lowHeight, highHeight, storedCount, isProbing := max(run.low, g.getFirstTranscriptHeight()), run.high, 0, false
 	for ; highHeight >= lowHeight && ctx.Err() == nil; highHeight = subtractRounds(highHeight, backfillWindowSize) {
 		missing := g.findMissingTranscripts(max(lowHeight, subtractRounds(highHeight+2, backfillWindowSize)), highHeight)
 		if len(missing) == 0 {
@@ -124,14 +135,14 @@ func (g *gateway) backfillTranscripts(ctx context.Context, lowHeight, highHeight
 			remaining = g.fetchTranscripts(ctx, missing)
 		}
 		if len(remaining) > 0 {
-			missingHeight = remaining[0].Height
+			incomplete = append(incomplete, heightRange{remaining[0].Height, remaining[len(remaining)-1].Height})
 		}
 		storedCount, isProbing = storedCount+len(missing)-len(remaining), len(remaining) == len(missing)
 	}
 	if storedCount > 0 {
 		g.logger.Info("backfilled transcripts", "count", storedCount)
 	}
-	return missingHeight
+	return incomplete
 }
 
 // probeTranscripts reports whether an upstream has the newest of missing, or a random one. The newest may exist nowhere.

@@ -2,18 +2,24 @@ package gateway
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const appendedBatchCount = 3
@@ -60,13 +66,58 @@ func TestShortCatchUpWithItsTranscriptsStartsNoBackfill(t *testing.T) {
 	require.Equal(t, appendedBatchCount, countBackfillWakeups(t, bulkRoundCount+1, true), "the oldest round of each batch was not checked")
 }
 
-func TestKnownCatchUpsWithoutTranscriptsResetTheBackoffOfTheBackfill(t *testing.T) {
-	wakeupCount := countBackfillWakeups(t, 2, false)
-	require.Positive(t, wakeupCount, "the first missing transcript must start a backfill")
-	var violation error
-	if wakeupCount > 1 {
-		violation = fmt.Errorf("%d catch-ups reset the backoff %d times, expected once", appendedBatchCount, wakeupCount)
-	}
-	knownbug.ExpectFailure(t, "ST604", violation)
-	knownbug.ExpectAtMost(t, "ST604", "the wakeup count with one round per attempt", countBackfillWakeups(t, 1, false), 0)
+// refusingTransport fails each request, and counts those for each first round.
+type refusingTransport struct {
+	mutex         sync.Mutex
+	requestCounts map[uint64]int
+}
+
+func (r *refusingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	from, err := strconv.ParseUint(request.URL.Query().Get("from"), 10, 64)
+	r.requestCounts[from]++
+	return nil, errors.Join(err, http.ErrServerClosed)
+}
+
+func (r *refusingTransport) getRequestCount(round uint64) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.requestCounts[round]
+}
+
+func TestNewMissingTranscriptsHaveTheirOwnBackoff(t *testing.T) {
+	// Two threads that fire timers of one bubble can abort the race detector (golang/go#78156).
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		builder := chaintest.NewBuilder(4, 2, 1000)
+		roundStore, err := store.Open(t.TempDir(), store.Options{Genesis: builder.Tip.Genesis})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, roundStore.Close()) }()
+		g := &gateway{store: roundStore, root: new(historysync.Root), historyChanged: wakeup.New(), logger: slog.New(slog.DiscardHandler),
+			metrics: newMetrics(prometheus.NewRegistry(), roundStore, time.Now)}
+		g.lastDelivery.Store(new(delivery))
+		transport := &refusingTransport{requestCounts: map[uint64]int{}}
+		require.NoError(t, g.createUpstreams([]string{"http://127.0.0.1:1"}, &http.Client{Transport: transport}))
+		require.NoError(t, roundStore.Append(builder.ExtendWithoutTranscripts(1)...))
+		var filler sync.WaitGroup
+		defer filler.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		filler.Go(func() { g.fillTranscripts(ctx) })
+
+		// The last attempt was after 102 s, and the next one follows 60 s later.
+		time.Sleep(2 * time.Minute)
+		oldCount := transport.getRequestCount(1)
+		require.Equal(t, 13, oldCount)
+		for number := uint64(2); number <= 4; number++ {
+			require.NoError(t, roundStore.Append(builder.ExtendWithoutTranscripts(1)...))
+			g.historyChanged.Notify()
+			time.Sleep(time.Second)
+			require.GreaterOrEqual(t, transport.getRequestCount(number), 5, "round %d", number)
+		}
+		require.Equal(t, oldCount, transport.getRequestCount(1))
+		time.Sleep(time.Minute)
+		require.Equal(t, oldCount+1, transport.getRequestCount(1))
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
@@ -86,6 +87,10 @@ func (s *Syncer) repeatBackfill(ctx context.Context, signal wakeup.Signal, fetch
 	var failingSince time.Time
 	RunWithRetries(ctx, func() <-chan struct{} { return signal }, func() bool {
 		err := fetch(ctx)
+		// The backoff is for data that no source has. An overload says nothing about that, and can end at any moment.
+		if isOverload(err) && ctxtime.Sleep(ctx, overloadDelay) {
+			signal.Notify()
+		}
 		switch {
 		case err == nil:
 			failingSince = time.Time{}
@@ -164,7 +169,7 @@ func (s *Syncer) fetchHandoverTo(ctx context.Context, source Source, next *chain
 func (s *Syncer) BackfillRounds(ctx context.Context) error {
 	// A gap that is listed again after its page was stored has the error ErrWriteIneffective.
 	failures := map[store.Gap]error{}
-	var pages prefetcher
+	pages := prefetcher{pageSize: s.computePageSize()}
 	defer pages.cancelFetch()
 	for ctx.Err() == nil {
 		gaps := s.listRequiredGaps()
@@ -178,6 +183,15 @@ func (s *Syncer) BackfillRounds(ctx context.Context) error {
 		failures[gap] = cmp.Or(s.fillPage(ctx, gap, &pages), ErrWriteIneffective)
 	}
 	return ctx.Err()
+}
+
+// computePageSize returns the number of rounds like the newest one that fit in one response.
+func (s *Syncer) computePageSize() uint64 {
+	pairCount := len(s.root.genesis.Committee.Pairs)
+	if latest := s.store.Latest(); latest != nil {
+		pairCount = len(latest.Results)
+	}
+	return uint64(min(PageSize, maxPageResults/pairCount))
 }
 
 func joinGapErrors(gaps []store.Gap, failures map[store.Gap]error) (joined error) {
@@ -208,7 +222,7 @@ func (s *Syncer) listRequiredGaps() []store.Gap {
 // fillPage stores rounds at the end of gap, where its successor authenticates them by hash. If no source
 // has the last round, it stores rounds at the start, which the history leaves authenticate.
 func (s *Syncer) fillPage(ctx context.Context, gap store.Gap, pages *prefetcher) error {
-	limit := int(min(countRounds(gap), PageSize))
+	limit := int(min(countRounds(gap), pages.pageSize))
 	err := s.storePage(ctx, func(ctx context.Context, source Source) ([]*chain.Round, error) {
 		return pages.fetchLastPage(ctx, source, gap)
 	})

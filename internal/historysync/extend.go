@@ -43,7 +43,7 @@ func (s *Syncer) Extend(ctx context.Context, source Source, rounds []*chain.Roun
 // CatchUp appends the rounds of source until the store has lastRound or a later one.
 func (s *Syncer) CatchUp(ctx context.Context, source Source, lastRound uint64) error {
 	for tip := s.store.LatestHeader(); tip.Round < lastRound; tip = s.store.LatestHeader() {
-		rounds, err := source.FetchRounds(ctx, getNextPosition(tip), int(min(lastRound-tip.Round, PageSize)))
+		rounds, err := source.FetchRounds(ctx, getNextPosition(tip), int(min(lastRound-tip.Round, s.computePageSize())))
 		if err != nil {
 			return err
 		}

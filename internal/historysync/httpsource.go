@@ -5,15 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
 	"github.com/pico-markets/oracle/internal/apiclient"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
-// maxPageResults bounds the memory of a page that several responses add up to.
-const maxPageResults = 1 << 20
+const (
+	// maxPageResults fit in one response. They also bound the memory of a page that several responses add up to.
+	maxPageResults = 1 << 20
+	// overloadDelay is a node's Retry-After. A page is requested up to maxPageAttempts times.
+	overloadDelay   = time.Second
+	maxPageAttempts = 3
+)
+
+func isOverload(err error) bool { return apiclient.GetErrorCode(err) == schema.CodeOverloaded }
 
 // HTTPSource is a Source over a node's HTTP API.
 type HTTPSource struct{ *apiclient.Client }
@@ -21,6 +30,9 @@ type HTTPSource struct{ *apiclient.Client }
 // FetchRounds implements Source. After a timeout or an abort, it returns the rounds that have arrived.
 func (s HTTPSource) FetchRounds(ctx context.Context, first Position, limit int) ([]*chain.Round, error) {
 	rounds, err := s.GetRange(ctx, first.Round, limit)
+	for count := 1; count < maxPageAttempts && isOverload(err) && ctxtime.Sleep(ctx, overloadDelay); count++ {
+		rounds, err = s.GetRange(ctx, first.Round, limit)
+	}
 	if len(rounds) == 0 {
 		return nil, err
 	}

@@ -9,8 +9,11 @@ import (
 )
 
 // prefetcher fetches the next page of a gap while the caller verifies and stores the current one. It holds one page at most.
-// It is safe for concurrent use, and the zero value is ready.
-type prefetcher struct{ next atomic.Pointer[pageFetch] }
+// It is safe for concurrent use.
+type prefetcher struct {
+	pageSize uint64
+	next     atomic.Pointer[pageFetch]
+}
 
 type pageRequest struct {
 	sourceName string
@@ -27,14 +30,14 @@ type pageFetch struct {
 	err    error
 }
 
-func newPageRequest(source Source, gap store.Gap) pageRequest {
-	return pageRequest{source.Name(), Position{gap.LastHeight, gap.LastRound}, int(min(countRounds(gap), PageSize))}
+func (p *prefetcher) newPageRequest(source Source, gap store.Gap) pageRequest {
+	return pageRequest{source.Name(), Position{gap.LastHeight, gap.LastRound}, int(min(countRounds(gap), p.pageSize))}
 }
 
 // fetchLastPage returns unverified rounds at the end of gap, and starts to fetch those before them from the same source.
 // That fetch outlives ctx, until a later call takes or replaces it, or until cancelFetch.
 func (p *prefetcher) fetchLastPage(ctx context.Context, source Source, gap store.Gap) ([]*chain.Round, error) {
-	request, fetch := newPageRequest(source, gap), p.next.Load()
+	request, fetch := p.newPageRequest(source, gap), p.next.Load()
 	if fetch == nil || fetch.pageRequest != request || !p.next.CompareAndSwap(fetch, nil) {
 		fetch = startPageFetch(ctx, source, request)
 	}
@@ -50,7 +53,7 @@ func (p *prefetcher) fetchLastPage(ctx context.Context, source Source, gap store
 
 	if first := &fetch.rounds[0].Header; first.Height >= gap.FirstHeight+2 && first.Height <= gap.LastHeight {
 		gap.LastHeight, gap.LastRound = first.Height-2, first.PreviousRound
-		p.replaceFetch(startPageFetch(ctx, source, newPageRequest(source, gap)))
+		p.replaceFetch(startPageFetch(ctx, source, p.newPageRequest(source, gap)))
 	}
 	return fetch.rounds, nil
 }

@@ -15,23 +15,28 @@ const (
 	maxDutyDelay     = 6 * time.Hour
 )
 
+// ComputeRetryDelay returns the delay after an attempt that has failed in attemptDuration, and follows earlierCount failed ones.
+func ComputeRetryDelay(earlierCount int, attemptDuration time.Duration) time.Duration {
+	const maxShift = 30
+	return min(minRetryDelay<<min(earlierCount, maxShift), max(maxRetryDelay, min(retryDutyDivisor*attemptDuration, maxDutyDelay)))
+}
+
 // RunWithRetries is the retry policy of all background fetches. It calls attempt until ctx ends: at once when
 // the channel from getWakeSignal is ready, and otherwise after a delay that doubles with each failure.
 func RunWithRetries(ctx context.Context, getWakeSignal func() <-chan struct{}, attempt func() (isComplete bool)) {
-	for retryDelay := time.Duration(0); ctx.Err() == nil; {
+	for failureCount := 0; ctx.Err() == nil; {
 		wake, startedAt, delay := getWakeSignal(), time.Now(), maxRetryDelay
 		if attempt() {
-			retryDelay = 0
+			failureCount = 0
 		} else {
-			retryDelay = min(max(minRetryDelay, 2*retryDelay),
-				max(maxRetryDelay, min(retryDutyDivisor*time.Since(startedAt), maxDutyDelay)))
-			delay = retryDelay
+			delay = ComputeRetryDelay(failureCount, time.Since(startedAt))
+			failureCount++
 		}
 		select {
 		case <-ctx.Done():
 		case <-time.After(delay):
 		case <-wake:
-			retryDelay = 0
+			failureCount = 0
 		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/chain/trust"
@@ -18,6 +20,9 @@ import (
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/store"
 )
+
+// progressInterval separates the log lines of a long fetch.
+const progressInterval = 5 * time.Second
 
 // restorer fills the store of a stopped validator.
 type restorer struct {
@@ -55,7 +60,15 @@ func FetchRounds(ctx context.Context, h *home.Home, urls []string, isExpiredTrus
 	if err != nil {
 		return nil, errors.Join(err, rounds.Close())
 	}
+	progress := rate.Sometimes{Interval: progressInterval}
+	progress.Do(func() {}) // A short restore logs nothing.
+	logProgress := func() {
+		progress.Do(func() {
+			logger.Info("fetching rounds", "latest_round", rounds.LatestHeader().Round, "gap_count", len(rounds.ListGaps()))
+		})
+	}
 	r.store, r.syncer = rounds, historysync.New(historysync.Options{
+		OnDelivery: func(historysync.Source, int) { logProgress() }, OnHistoryChange: logProgress,
 		Store: rounds, Root: root, Logger: logger, ListSources: func() []historysync.Source { return sources }, IsValidator: true,
 	})
 
