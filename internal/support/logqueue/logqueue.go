@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -30,7 +31,11 @@ type entry struct {
 }
 
 // NewWriter starts the only goroutine that writes to destination. It runs until the process exits.
+// If destination is os.Stderr, all later output must go through the Writer, because direct writes fail instead of blocking.
 func NewWriter(destination io.Writer) *Writer {
+	if destination == io.Writer(os.Stderr) {
+		destination = unblockStandardError()
+	}
 	w := &Writer{queue: make(chan entry, maxQueuedLines)}
 	go w.writeEntries(destination)
 	return w
