@@ -84,6 +84,7 @@ Each file records one design decision: the problem, every option with its number
 - [Serving and verifying reads](api.md)
 - [The HTTP routes and the committee tools of format 2](api-of-format-2.md)
 - [Bounding what clients cost a server](serving-load.md)
+- [Serving thousands of pairs](serving-large-rounds.md)
 - [Keeping the latest price ahead of other load](latest-price.md)
 - [The compact stream](compact-stream.md)
 - [Candles, and one pair over a time range](candles-and-series.md)

@@ -10,7 +10,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 |---|---|---|---|
 | [CO751](bugs/CO751-dropped-handover-is-certified-later.md) | A handover that was dropped, and certified after a second rollback, proves served rounds `skipped` | partly fixed. An endorsed handover now restarts the next committee. One that logged votes complete does not, and a round can then get two values | expected failure: `TestKnownLateCertificateOfADroppedHandoverSkipsServedRounds`, beside `TestRoundsAfterAnEndorsedHandoverAreUnknown` (`internal/protocol/replica`) |
 | [KN24](bugs/KN24-restart-of-a-needed-member-loses-a-round.md) | The restart of a member that the quorum needs loses the round in progress | open. It takes a fault beyond the budget, and costs one round | expected failure: `TestKnownRestartOfANeededMemberLosesTheRoundInProgress` (`internal/protocol/replica`) |
-| [CL103](bugs/CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | open. At a validator's request limit, each history reader without keep-alive, as behind a default nginx, delays the latest price on a new connection by 1 ms. | expected failure: `TestKnownReadsOnNewConnectionsDelayOtherRequests` (`internal/api/httpserver`) |
+| [CL103](bugs/CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | partly fixed. Beyond 240 concurrent readers without keep-alive, each further one delays the latest price on a new connection by 1 ms. | `TestReadsOnNewConnectionsDelayNoOtherRequestWhileSlotsAreFree`, `TestConnectionsWithoutARequestArePaced`; expected failure: `TestKnownReadsBeyondTheConnectionLimitDelayOtherRequests` (`internal/api/httpserver`) |
 | [CL305](go-sdk-layers.md) | The last price of a pair that was delisted in format 1 is expensive | open. It loads every committee of version 1: 53 requests and 2.8 MB for 50 committees of 120 members. | `TestCostOfAReadIsIndependentOfTheLengthOfHistory` (`client`) |
 | [CO120](bugs/CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/protocol/scenarios/inclusion`) |
 | [CO300](overlap.md) | One Byzantine member of 5% slows a LAN | open. Each wait for a withheld entry lasts one unit, which has a floor of 220 ms. | None yet |
@@ -54,10 +54,6 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | open | the expected failure `TestKnownLogThatAPowerLossDestroysKeepsItsMemberOut` (`internal/protocol/scenarios/recovery`) |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | open | the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
 | [SC2](bugs/SC2-backlog-under-attack.md) | A Byzantine third causes a backlog at 1 s | open | the expected failure of KP15 |
-| [ST601](bugs/ST601-resumed-subscribers-never-catch-up.md) | After one reconnection, most of 10,000 subscribers never catch up | open | expected failure: `TestKnownSubscribersAtRecentRoundsEvictEachOther` (`internal/api`) |
-| [ST602](bugs/ST602-history-pages-time-out.md) | At 16,384 pairs, verified history times out at a validator | open | expected failure: `TestKnownHistoryPageDoesNotShrinkAfterATimeout` (`client`) |
-| [ST603](bugs/ST603-backfill-from-a-validator-stalls.md) | At 16,384 pairs, a gateway's backfill from a validator stalls | open | expected failure: `TestKnownOneHistoryRequestTakesAllSlotsOfAValidator` (`internal/api`) |
-| [ST604](bugs/ST604-missing-transcript-causes-scans.md) | One missing transcript makes a gateway read its later history again and again | partly fixed. It remains if over 16 rounds arrive during one fetch, or if several arrive and no upstream has one of the last 16 transcripts | `TestShortCatchUpWithItsTranscriptsStartsNoBackfill`; expected failure: `TestKnownCatchUpsWithoutTranscriptsResetTheBackoffOfTheBackfill` (`internal/gateway`) |
 | [DA600](bugs/DA600-dashboard.md) | The dashboard showed an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | partly fixed. DA603, DA604 and two parts of DA606 remain | `sdk/typescript/test/dashboard/missing-data.test.ts`, with expected failures for DA603, DA604 and DA606 |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check obeys a ban, but keeps `min_interval` apart from the running feed. | `TestKnownProbeIgnoresTheMinIntervalOfTheRunningFeed` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
@@ -77,7 +73,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [KN13](bugs/KN13-candle-extremes-are-unproven.md) | An endpoint can hide a verified candle's true extremes and gaps | open | None |
 | [KN15](bugs/KN15-adapters-never-read-a-live-vendor.md) | No adapter has read a live vendor | open | None |
 | [KN20](bugs/KN20-liveness-of-restarts.md) | Restarts are slow beside faulty members, and probably have more liveness defects | open | None |
-| [KN22](bugs/KN22-untested-overload-and-blocked-panic.md) | A panic can block on a full standard error, and three overloads are untested | open | None |
+| [KN22](bugs/KN22-untested-overload-and-blocked-panic.md) | A panic can block on a full standard error, and some overloads are untested | partly fixed. It remains for a pipe that the process may not open again, and for a file on a hung disk. Three overloads are untested. | `TestPanicEndsTheProcessWhileNothingReadsItsStandardError`, `TestLogStillWaitsForASlowReaderOfTheStandardError` (`internal/support/logqueue`) |
 | [KN25](bugs/KN25-saturated-validators-miss-a-crash.md) | In a crash, saturated validators give rounds without estimates | open | None |
 | [KN26](bugs/KN26-halt-outlasts-its-streams.md) | A trading halt outlasts the loss of every stream, and a wild outlier removes a bound | open | None for the halt or the outlier. The slow pings have KE24's expected failure |
 | [KN28](bugs/KN28-targets-missed-or-unshown.md) | Some performance targets are missed, or were not measured again | open | None |
@@ -117,6 +113,17 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [ST856](bugs/ST856-committee-read-races-with-its-write.md) | A read of a committee during its write reported a damaged copy | fixed | `TestReadOfACommitteeDuringItsWriteRewritesNoCopy` (`internal/store`) |
+| [ST855](bugs/ST855-start-syncs-every-transcript-directory.md) | A start synced every transcript directory | fixed | `TestStartSyncsOnlyTheRecentTranscriptDirectories` (`internal/store`) |
+| [ST854](bugs/ST854-proof-index-skips-backfilled-rounds.md) | The index of proofs never covered backfilled rounds | fixed | `TestIndexReturnsToBackfilledRoundsAndDamagedSlots` (`internal/store`) |
+| [ST853](bugs/ST853-series-of-an-unlisted-pair-reads-every-block.md) | A series page read every block of a range that does not list its pair | fixed | `TestScanOfAnUnlistedPairReadsNoBlockOfAnArchive` (`internal/store`) |
+| [ST852](bugs/ST852-pruning-rebuilds-the-term-index.md) | Each pruned archive made the API rebuild its index of all terms | fixed | `TestTermIndexOutlastsThePruningOfRoundsThatItCovers` (`internal/api`) |
+| [ST851](bugs/ST851-handover-backfill-is-quadratic.md) | The backfill of handovers decoded every later committee for each one | fixed | `TestBackfillOfHandoversReadsEachCommitteeAFewTimes` (`internal/store`) |
+| [CL850](bugs/CL850-audit-ignores-unreachable-endpoints.md) | With unreachable endpoints, the audit of a bundle passed a dropped round | fixed | `TestAuditOfADroppedRoundFailsIfNoEndpointAnswers` (`client`) |
+| [ST604](bugs/ST604-missing-transcript-causes-scans.md) | One missing transcript made a gateway read its later history again and again | fixed | `TestShortCatchUpWithItsTranscriptsStartsNoBackfill`, `TestNewMissingTranscriptsHaveTheirOwnBackoff` (`internal/gateway`) |
+| [ST603](bugs/ST603-backfill-from-a-validator-stalls.md) | At 16,384 pairs, a gateway's backfill from a validator stalled | fixed | `TestValidatorAdmitsConcurrentHistoryRequestsAtTheMostPairs` (`internal/api`), `TestPageKeepsItsFirstPartDuringAnOverload`, `TestBackfillResumesSoonAfterALongOverload`, `TestPageOfLargeRoundsFitsInOneResponse` (`internal/historysync`) |
+| [ST602](bugs/ST602-history-pages-time-out.md) | At 16,384 pairs, verified history timed out at a validator | fixed | `TestHistoryPageShrinksOnceAfterATimeout`, `TestHistoryPageHasFewerRoundsWithManyPairs` (`client`), the last two tests of `sdk/typescript/test/history.test.ts`, `TestHeaderReadsDecodeNoResultsAndTheCheckFindsTheirDamage` (`internal/store`) |
+| [ST601](bugs/ST601-resumed-subscribers-never-catch-up.md) | After one reconnection, most of 10,000 subscribers never caught up | fixed | `TestSubscribersAtOneRoundShareItBeyondTheCache`, `TestReplaysLoadRoundsInAscendingPassesAndFreeTheirSlots`, `TestUrgentStepWaitsForOneResumedSubscriber`, `TestCompactResultsHaveABaseThatIsNotCached` (`internal/api`) |
 | [CO752](bugs/CO752-fastest-gateway-cuts-the-history.md) | The fastest gateway decided where the history of an empty validator starts | fixed | `TestEmptyMemberLetsASourceOfRoundOneAnswerBeforeItJumps` (`internal/protocol/replica`) |
 | [CO753](bugs/CO753-restart-ignores-the-gateway-of-another-member.md) | A restart dropped served rounds while one member was still asking its gateway | fixed | `TestGatewayThatClaimsLaterRoundsDelaysARestartByOneStallTimeout` (`internal/protocol/replica`) |
 | [CO754](bugs/CO754-checkpoint-blocks-the-rounds-of-a-gateway.md) | A renewed checkpoint kept a validator from taking any round of its gateway | fixed | `TestMembersOnOldDisksFetchTheRoundsOfTheirGateway` (`internal/node`) |

@@ -311,4 +311,4 @@ All leads come from reading.
 | `provePriceAfter` no longer adds the clock skew to the restart's time. With skewed clocks, a dropped round with a later timestamp could then answer the same time as a new round | Open |
 | If an endorsed handover let the next committee keep its incarnation after a restart (CO751), `compareHistory` would stop the verifier as `Forked` | **Closed** for an endorsed handover by 22a155e0. The rest of CO751 is open |
 | Go's `readCandlePage` returns its incomplete page after any error but a fork or a truncation, including an expired checkpoint | Open |
-| `AuditBundle` continues if `refreshRoot` fails, so with an unreachable `--url` it may pass a dropped round | Open |
+| `AuditBundle` continues if `refreshRoot` fails, so with an unreachable `--url` it may pass a dropped round | Fixed as [CL850](bugs/CL850-audit-ignores-unreachable-endpoints.md) |

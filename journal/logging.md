@@ -18,7 +18,7 @@ Reading the code showed three more paths of this kind:
 **Design.** `logqueue.Writer` holds 4 MiB or 16,384 lines. It drops the newest lines, so the first sign of a failure survives, and logs their number once it can.
 It becomes the standard error of the whole command, and the exit waits at most 1 s for it. Other commands keep a synchronous standard error and the default SIGPIPE, as shell pipelines expect.
 
-**Cost.** Lines that are still queued are lost at a SIGKILL or a panic. The runtime prints a panic itself, so that output can still block.
+**Cost.** Lines that are still queued are lost at a SIGKILL or a panic. The runtime prints a panic itself, which [KN22](bugs/KN22-untested-overload-and-blocked-panic.md) covers.
 
 **Tests.** `TestValidatorVotesAndExitsWhileItsLogCannotBeWritten` (`test`) covers a full pipe, a pipe without a reader, and a full disk.
 In the original case, the validator now counts in 10 of 10 rounds, and exits after SIGTERM.
