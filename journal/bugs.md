@@ -49,7 +49,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SO283](bugs/SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`) |
 | [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`) |
 | [SO607](bugs/SO607-outlier-erases-a-crash.md) | One outlier erased a crash that the validators had already seen | partly fixed. Frequent outliers of the only vendor that is not frozen can still hide a move from the bounds, in 7 of 124,290 random reports. | `TestOutlierErasesNoEarlierMoveOfItsVendor`, and the expected failure `TestKnownFrequentOutliersBesideFrozenVendorsHideAMove` (`internal/feed`) |
-| [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | partly fixed. A fall that begins after the start of the last poll is missed. | `TestBoundsOfLateObservationsContainAFallingMarket`, and the expected failure `TestKnownSlowPollsMissTheStartOfAFall` (`internal/feed`) |
+| [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | partly fixed. Slow polls and stalled streams now give bounds. A sample that falls back to an earlier poll of a fast source still misses the start of a fall. | `TestBoundsOfSlowPollsContainTheStartOfAFall`, `TestBoundsOfABusyHostContainTheStartOfAFall`, and the expected failure `TestKnownEarlySampleMissesTheStartOfAFall` (`internal/feed`) |
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | open | the expected failure `TestKnownLogThatAPowerLossDestroysKeepsItsMemberOut` (`internal/protocol/scenarios/recovery`) |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | open | the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |

@@ -299,7 +299,8 @@ func TestRestartDoesNotHideALagBesideASlowClock(t *testing.T) {
 			quote.Timestamp = virtualStart.Add(elapsed + 10*time.Second)
 			return quote
 		})
-		requirePrice(t, 100, g.sampleAt(restartAt))
+		g.sampleAt(restartAt)
+		RequireLateBounds(t, g.feed, 100, 8*time.Second)
 
 		// The uptime is not virtual. Without the syncs of saveState, it advances by far less than maxDowntimeError.
 		data := g.feed.encodeState(nil, time.Now())

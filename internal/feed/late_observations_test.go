@@ -1,12 +1,19 @@
 package feed
 
 import (
+	"fmt"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
+
+// slowPollAge is the time from the start of the final poll of newSlowPolledVendor to the sample.
+const slowPollAge = 1700 * time.Millisecond
 
 // newFallingPath falls by 50 bps a second for 30 s from start.
 func newFallingPath(start time.Duration) pricePath {
@@ -17,6 +24,15 @@ func newSlowPolledVendor(getPrice pricePath) scriptedVendor {
 	vendor := toPolled(newTrackingVendor(getPrice, getBusyOrderTime))
 	vendor.latency = 1500 * time.Millisecond
 	return vendor
+}
+
+// RequireLateBounds requires that the first pair has the estimate price, no firm price, and the bounds of an observation of maxAge.
+func RequireLateBounds(t *testing.T, f *Feed, price float64, maxAge time.Duration) {
+	t.Helper()
+	status := f.Inspect().Pairs[0]
+	requirePrice(t, price, status.Estimate)
+	requirePrice(t, 0, status.Price)
+	requireStatusBounds(t, status, 1e4*math.Expm1(0.01*(maxAge.Seconds()+0.2))+25, price)
 }
 
 // SC1. The responses take 1.5 s, or the messages of the streams wait for 2 s from the start of the fall.
@@ -35,10 +51,15 @@ func TestBoundsOfLateObservationsContainAFallingMarket(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := startScriptedTest(t, vendor, vendor, vendor)
-				requirePrice(t, 100, s.sampleUntil(2*time.Minute))
+				if price := s.sampleUntil(2 * time.Minute); vendor.isPolled {
+					RequireLateBounds(t, s.feed, 100, slowPollAge)
+				} else {
+					requirePrice(t, 100, price)
+				}
 				requirePrice(t, 0, s.sampleUntil(sampleAt))
 				requireBounds(t, s.feed, getPrice(sampleAt), 300)
-				requirePrice(t, 85, s.sampleUntil(sampleAt+gapPeriod))
+				s.sampleUntil(sampleAt + gapPeriod)
+				RequireLateBounds(t, s.feed, 85, 2*time.Second)
 			})
 		})
 	}
@@ -54,13 +75,95 @@ func TestBoundsContinueTheFallOfTheOnlyVendorThatIsNotFrozen(t *testing.T) {
 	})
 }
 
-// The fall begins after the start of the last poll.
-func TestKnownSlowPollsMissTheStartOfAFall(t *testing.T) {
+// SC1. The fall begins as the last poll does.
+func TestBoundsOfSlowPollsContainTheStartOfAFall(t *testing.T) {
+	for _, latency := range []time.Duration{650 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const sampleAt = 2 * time.Minute
+			age := maxBaseLead + latency
+			getPrice := func(elapsed time.Duration) float64 {
+				return 100 * math.Exp(-0.005*max(0, elapsed-sampleAt+age).Seconds())
+			}
+			vendor := newSlowPolledVendor(getPrice)
+			vendor.latency = latency
+			s := startScriptedTest(t, vendor, vendor, vendor)
+			s.sampleUntil(sampleAt)
+			RequireLateBounds(t, s.feed, 100, age)
+			requireBounds(t, s.feed, getPrice(sampleAt), 700)
+		})
+	}
+}
+
+// SC1. The host reads no message from the start of a fall until the sample, or only those from before the fall.
+func TestBoundsOfABusyHostContainTheStartOfAFall(t *testing.T) {
+	const sampleAt, stallDuration = 2 * time.Minute, 1500 * time.Millisecond
+	for _, hasTimestamps := range []bool{false, true} {
+		for _, readsBacklog := range []bool{false, true} {
+			t.Run(fmt.Sprintf("timestamps=%t,backlog=%t", hasTimestamps, readsBacklog), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					vendor := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+						book := newStreamQuote(100, elapsed)
+						if hasTimestamps {
+							book.Timestamp = virtualStart.Add(elapsed)
+						}
+						return bookMap{"X-USD": book}
+					}}
+					s := startScriptedTest(t, vendor, vendor, vendor)
+					requirePrice(t, 100, s.sampleUntil(sampleAt))
+					time.Sleep(stallDuration)
+					for _, current := range s.feed.sources {
+						if book := vendor.getBooks(sampleAt + time.Millisecond)["X-USD"]; readsBacklog {
+							book.Symbol, book.ReceivedAt = "X-USD", time.Now()
+							current.table.HandleQuote(book)
+						}
+					}
+					s.feed.Sample(s.pairs)
+					RequireLateBounds(t, s.feed, 100, stallDuration)
+					requireBounds(t, s.feed, newFallingPath(0)(stallDuration)+0.01, 200)
+				})
+			})
+		}
+	}
+}
+
+func TestTwoTimelyVendorsSetAFirmPriceBesideSlowOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const sampleAt = 2 * time.Minute
+		slow := newSlowPolledVendor(newConstantPath(100))
+		timely := slow
+		timely.latency = 550 * time.Millisecond
+		requirePrice(t, 100, startScriptedTest(t, slow, timely, slow, timely, slow).sampleUntil(2*time.Minute))
+	})
+}
+
+// One request of each vendor waits for 3 s before it is served, with the timestamp of that time.
+func TestOneSlowRequestMakesNoLaterResponseLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		vendor := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
+			if elapsed > 55*time.Second && elapsed < time.Minute {
+				time.Sleep(3 * time.Second)
+			}
+			book := newStreamQuote(100, time.Since(virtualStart))
+			book.Timestamp = time.Now()
+			return bookMap{"X-USD": book}
+		}))
+		vendor.hasTimestamps = true
+		s := startScriptedTest(t, vendor, vendor, vendor)
+		s.sampleUntil(3 * time.Minute)
+		require.Less(t, s.feed.Inspect().Sources[0].LatencyMs, int64(100))
+		requirePrice(t, 100, s.sampleUntil(4*time.Minute))
+	})
+}
+
+// The round starts 19 s before it was announced, and 2 s after the start of a fall that no standby poll has shown.
+func TestKnownEarlySampleMissesTheStartOfAFall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sampleAt = 2*time.Minute + 11*time.Second
 		getPrice := newFallingPath(sampleAt - 2*time.Second)
-		vendor := newSlowPolledVendor(getPrice)
-		price := startScriptedTest(t, vendor, vendor, vendor).sampleUntil(sampleAt)
+		vendor := toPolled(newTrackingVendor(getPrice, getBusyOrderTime))
+		s := startScriptedTest(t, vendor, vendor, vendor)
+		s.sampleUntil(2 * time.Minute)
+		time.Sleep(sampleAt - 2*time.Minute)
+		price := SampleFirmPrices(s.feed, s.pairs)[0]
 		knownbug.ExpectFailure(t, "SC1", findPriceError(price, getPrice(sampleAt)))
 		requirePrice(t, 100, price)
 	})

@@ -134,8 +134,13 @@ func TestSlowVendorIsNotFrozen(t *testing.T) {
 					SampleNextRound(f, "BTC-USD")
 				}
 				for round := range 15 {
-					require.NotEqual(t, chain.NoPrice, SampleNextRound(f, "BTC-USD")[0], "period %s, %d ms, round %d",
-						period, latency, round)
+					if price := SampleNextRound(f, "BTC-USD")[0]; latency < 400 {
+						require.NotEqual(t, chain.NoPrice, price, "period %s, %d ms, round %d", period, latency, round)
+					} else {
+						// A poll that is longer than the period may end just after a sample.
+						RequireLateBounds(t, f, 100, min(period, time.Second)+2*latency*time.Millisecond)
+						require.Less(t, *f.Inspect().Pairs[0].EvidenceAgeMs, chain.MaxFirmEvidenceAge.Milliseconds())
+					}
 				}
 			})
 		}

@@ -9,6 +9,8 @@ const (
 	// maxRefreshWait bounds WaitUntilRefreshed.
 	maxRefreshWait       = 400 * time.Millisecond
 	refreshCheckInterval = 5 * time.Millisecond
+	// maxRefreshedAge is the interval between two pings. An older heartbeat can widen the bounds.
+	maxRefreshedAge = time.Second
 )
 
 // detectSuspension sets resumedAt if the process has missed a timer. Every goroutine that may be
@@ -52,7 +54,7 @@ func (f *Feed) isRefreshing() bool {
 		isRefreshed := !polled.history.succeededAt.Before(f.resumedAt) && !polled.history.needsFollowUp
 		if polled.client != nil {
 			polled.table.mutex.Lock()
-			isRefreshed = toInstant(now).Sub(polled.table.ObservedAt) < maxHeartbeatAge/2
+			isRefreshed = toInstant(now).Sub(polled.table.ObservedAt) <= maxRefreshedAge
 			polled.table.mutex.Unlock()
 		}
 		hasFailed := polled.failure != nil && !polled.history.retryAt.Before(f.resumedAt)

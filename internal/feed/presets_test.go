@@ -1,6 +1,7 @@
 package feed_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -38,7 +39,12 @@ func newSimulator(t *testing.T, config market.Config) *market.Market {
 
 // requireTruePrices runs a feed for 40 rounds. Each firm price must be within 50 bps of the truth, and each of pairs must have one in
 // most rounds. A book without sizes shows no order between two ticks, and is then overdue.
+// A preset with a cache has no firm price, so its estimates are checked instead, within the bounds that its age explains.
 func requireTruePrices(t *testing.T, config market.Config, period time.Duration, pairs []string) {
+	toleranceBps := chain.DefaultToleranceBps
+	if !config.Streams {
+		toleranceBps = cmp.Or(map[string]int{"gate": 1200, "kucoin": 250}[config.APIs[0]], toleranceBps)
+	}
 	synctest.Test(t, func(t *testing.T) {
 		simulator := newSimulator(t, config)
 		options := feed.Options{Period: period, Transport: markettest.NewTransport(t, simulator.NewHandler())}
@@ -46,10 +52,11 @@ func requireTruePrices(t *testing.T, config market.Config, period time.Duration,
 		f.SetPairs(simulator.Pairs())
 		priceCounts := map[string]int{}
 		for range 40 {
-			prices := feed.SampleNextRound(f, simulator.Pairs()...)
+			report := feed.SampleNextReport(f, simulator.Pairs()...)
 			for index, truth := range simulator.TruePrices(time.Now()) {
-				if pair := simulator.Pairs()[index]; prices[index] != chain.NoPrice {
-					require.InEpsilon(t, truth.Float64(), prices[index].Float64(), 50e-4, pair)
+				price := feed.GetResult(report, index).PriceWithin(toleranceBps, chain.MaxFirmEvidenceAge)
+				if pair := simulator.Pairs()[index]; price != chain.NoPrice {
+					require.InEpsilon(t, truth.Float64(), price.Float64(), 50e-4, pair)
 					priceCounts[pair]++
 				}
 			}
@@ -94,7 +101,7 @@ func TestEvidenceOfKuCoinIncludesTheAgeOfItsSnapshot(t *testing.T) {
 			feed.SampleNextRound(f, "BTC-USD")
 		}
 		status := f.Inspect().Pairs[0]
-		require.InEpsilon(t, 100, status.Price.Float64(), 1e-4)
+		feed.RequireLateBounds(t, f, 100, 2200*time.Millisecond)
 		require.Greater(t, *status.EvidenceAgeMs, int64(2000))
 	})
 }

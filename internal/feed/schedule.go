@@ -12,6 +12,8 @@ const (
 	largeQuietInterval = time.Second
 	// maxBaseLead is how long before the sample the final poll of an instant vendor starts.
 	maxBaseLead = 200 * time.Millisecond
+	// maxTimelyLead is just below the age from which package liveness counts a response as late.
+	maxTimelyLead = 750 * time.Millisecond
 	// backupLead separates the backup poll from the final one.
 	backupLead = time.Second
 )
@@ -69,8 +71,10 @@ func (s *schedule) getQuietEnd(now time.Time) time.Time {
 	return end
 }
 
+// getLead allows for a response that takes half as long again, unless that margin would exceed maxTimelyLead and widen the bounds.
 func (s *schedule) getLead(history *pollHistory) time.Duration {
-	return min(s.getBaseLead()+history.latency*3/2, s.period*3/4)
+	minLead := s.getBaseLead() + history.latency
+	return min(minLead+history.latency/2, max(minLead, maxTimelyLead), s.period*3/4)
 }
 
 // getMaxAge bounds the time from the start of a poll to the use of its quotes. It covers a backup

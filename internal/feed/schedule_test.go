@@ -158,12 +158,21 @@ func TestSlowSourceIsPolledEarlyEnough(t *testing.T) {
 			f := StartMockFeed(t, period, Config{}, MockVendors{
 				"a": addLatency(latency, switchAfter(crashAt, serveBitcoin(100), serveBitcoin(1))),
 			})
-			requireRounds(t, f, "BTC-USD", 100, 100, 100, 100, 100)
+			requireLateRounds := func(expectedPrices ...float64) {
+				for _, expected := range expectedPrices {
+					if price := SampleNextRound(f, "BTC-USD")[0]; latency < time.Second {
+						requirePrice(t, expected, price)
+					} else {
+						RequireLateBounds(t, f, expected, maxBaseLead+latency)
+					}
+				}
+			}
+			requireLateRounds(100, 100, 100, 100, 100)
 			// The jump is not firm before two later orders, but the next round must estimate it.
 			SampleNextRound(f, "BTC-USD")
 			requirePrice(t, 1, f.Inspect().Pairs[0].Estimate)
 			SampleNextRound(f, "BTC-USD")
-			requireRounds(t, f, "BTC-USD", 1, 1)
+			requireLateRounds(1, 1)
 		})
 	}
 }

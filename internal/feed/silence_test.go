@@ -78,7 +78,12 @@ func TestRetransmissionsFreezeNoStream(t *testing.T) {
 		for range 2000 {
 			if random.IntN(50) == 0 {
 				time.Sleep(200 * time.Millisecond << random.IntN(4))
-				require.Equal(t, len(s.pairs), s.countPrices(), "during a stall at %s", s.sentAt)
+				if priceCount, stallDuration := s.countPrices(), time.Since(virtualStart)-s.sentAt; stallDuration < time.Second {
+					require.Equal(t, len(s.pairs), priceCount, "during a stall at %s", s.sentAt)
+				} else {
+					RequireLateBounds(t, s.feed, 100, stallDuration)
+					require.Empty(t, s.feed.Inspect().ListUnpricedPairs())
+				}
 			}
 			s.deliverAfter(silenceStep)
 			require.Equal(t, len(s.pairs), s.countPrices(), "at %s", s.sentAt)

@@ -65,6 +65,7 @@ func TestCodecRestoresEveryField(t *testing.T) {
 	saved.source.ObservedAt = 0
 	saved.source.AnsweredAt = 0
 	saved.source.SymbolCount = 0
+	saved.source.Latency = 0
 	saved.source.delay = delay{}
 	saved.source.commonDelay = delay{}
 	saved.source.updateTimestamp = time.Time{}

@@ -71,7 +71,8 @@ func (m *delayMeter) measureDelay(observation *Observation) delay {
 	}
 
 	offset := time.Duration(observation.At) - time.Duration(observation.Timestamp.UnixNano())
-	m.updateMinOffset(observation.At, offset)
+	// The vendor may have served a slow poll at its end, which must not make all later responses look late.
+	m.updateMinOffset(observation.At, offset+max(0, observation.Latency-maxSimultaneousAge))
 	measured.lag = offset - m.minOffset - uncertainty
 
 	m.updateAgreement(observation.At, age-offset)
