@@ -71,6 +71,7 @@ func TestOnlyTheSecondCommitOfAnEquivocatorIsVerified(t *testing.T) {
 		_, isFirst, err := pool.Add(f.tip.SignCommit(chaintest.NewKey(0), round+1, f.Reveals[0]).Encode())
 		require.NoError(t, err)
 		require.Equal(t, round == 0, isFirst)
+		require.Equal(t, round > 0, pool.HasEquivocator())
 	}
 	require.Equal(t, 2, counter.checkCount)
 }

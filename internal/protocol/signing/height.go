@@ -82,7 +82,7 @@ func (s *State) newHeight(tip chain.Tip, number uint64, entries *pool.Pool, excl
 // Only the price height after the tip has blocks, so a later one can only be frozen and nullified.
 func (h *Height) canSign() bool {
 	s := h.state
-	isOpen := h == s.slots[0].price || slices.ContainsFunc(s.slots, func(seal *Height) bool {
+	isOpen := slices.ContainsFunc(s.slots, func(seal *Height) bool {
 		return h == cmp.Or(seal.price, seal) && max(seal.getMinRound(), h.round) <= s.config.Fence.Horizon()
 	})
 	return h.self >= 0 && isOpen && s.GetRefusal() == NoRefusal
