@@ -8,7 +8,6 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
-| [CO751](bugs/CO751-dropped-handover-is-certified-later.md) | A handover that was dropped, and certified after a second rollback, proves served rounds `skipped` | partly fixed. An endorsed handover now restarts the next committee. One that logged votes complete does not, and a round can then get two values | expected failure: `TestKnownLateCertificateOfADroppedHandoverSkipsServedRounds`, beside `TestRoundsAfterAnEndorsedHandoverAreUnknown` (`internal/protocol/replica`) |
 | [KN24](bugs/KN24-restart-of-a-needed-member-loses-a-round.md) | The restart of a member that the quorum needs loses the round in progress | open. It takes a fault beyond the budget, and costs one round | expected failure: `TestKnownRestartOfANeededMemberLosesTheRoundInProgress` (`internal/protocol/replica`) |
 | [CL103](bugs/CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | partly fixed. Beyond 240 concurrent readers without keep-alive, each further one delays the latest price on a new connection by 1 ms. | `TestReadsOnNewConnectionsDelayNoOtherRequestWhileSlotsAreFree`, `TestConnectionsWithoutARequestArePaced`; expected failure: `TestKnownReadsBeyondTheConnectionLimitDelayOtherRequests` (`internal/api/httpserver`) |
 | [CL305](go-sdk-layers.md) | The last price of a pair that was delisted in format 1 is expensive | open. It loads every committee of version 1: 53 requests and 2.8 MB for 50 committees of 120 members. | `TestCostOfAReadIsIndependentOfTheLengthOfHistory` (`client`) |
@@ -134,6 +133,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CO606](bugs/CO606-stale-seal-ballot-stops-validators.md) | One faulty member stopped every honest validator, and erased a transcript | fixed | `TestCompleteBlockOfAStaleSealIsNoBallot` (`internal/protocol/restart`) |
 | [CO603b](bugs/CO603b-served-rounds-become-skipped.md) | A restart on a handover proved served rounds `skipped` (also KN2) | fixed | `TestRoundsBeforeTheRestartOfAnUncertifiedHandoverAreUnknown` (`internal/protocol/replica`), `TestUncertifiedHandoverFencesTheNextCommitteeUntilItsRestart` (`internal/protocol/signing`) |
 | [CL751](bugs/CL751-abandoned-incarnation-narrows-truncation.md) | A restart from an abandoned incarnation drops rounds below the reported range | fixed | `TestRestartFromAnAbandonedIncarnationReportsTheRoundsThatItHadDropped`, `TestSDKsAgreeOnTheRangeOfARestartFromAnEarlierIncarnation` (`client`) |
+| [CO751](bugs/CO751-dropped-handover-is-certified-later.md) | A handover that was dropped, and certified after a second rollback, proves served rounds `skipped` | fixed | `TestVotesForADroppedHandoverGiveNoRoundTwoValues`, `TestRoundsAfterALateHandoverAreUnknown`, `TestRoundsAfterAnEndorsedHandoverAreUnknown` (`internal/protocol/replica`) |
 | [CO600b](bugs/CO600b-restarts-around-a-handover-halt.md) | Two power losses around a handover halted a quorum with intact disks | fixed | `TestRestartOfTheNextCommitteeOutlastsAPowerLoss` (`internal/protocol/replica`) |
 | [CO607](bugs/CO607-unlinked-restart-proof-blocks-sync.md) | One proof of a restart stopped a member's catch-up, and the quorum halted | fixed | `TestProofOfARestartWithAnUnlinkedBaseStopsNoCatchUp` (`internal/protocol/replica`) |
 | [CO611](bugs/CO611-earlier-restart-is-ignored.md) | After rollbacks to different snapshots, an intact validator stayed on a dropped branch | fixed | `TestIntactMemberFollowsAnEarlierRestartToTheBaseOfALaterOne` (`internal/protocol/replica`) |

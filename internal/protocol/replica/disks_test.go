@@ -169,7 +169,10 @@ func (n *diskNetwork) loseLogs(ids ...int) {
 func (n *diskNetwork) backUpDisks(ids ...int) (restore func()) {
 	backups := map[int]diskNode{}
 	for _, id := range ids {
-		backups[id] = diskNode{key: n.getKey(id), rounds: slices.Clone(n.nodes[id].rounds), log: slices.Clone(n.nodes[id].log)}
+		backups[id] = diskNode{
+			key: n.getKey(id), rounds: slices.Clone(n.nodes[id].rounds), log: slices.Clone(n.nodes[id].log),
+			committees: slices.Clone(n.nodes[id].committees),
+		}
 	}
 	return func() {
 		n.stopNodes(ids...)

@@ -81,6 +81,11 @@ func (r *Replica) sampleAndCommit(h *height) {
 	if r.tip.PendingCommitteeHash().IsZero() && r.signing.MayHandOver(h.signing, h.round) {
 		return
 	}
+	// Rounds of the former committee that the handover would hide were due when this slot was opened.
+	if h.signing.LeavesGapAfterHandover(h.round) {
+		r.signing.FenceLateHandover(min(h.round, r.config.Genesis.RoundAt(r.wall.Add(h.enteredAt-r.clock.Now).UnixMilli())))
+		return
+	}
 	h.signing.Reserve()
 	sampleAt := h.sampleAt
 	// The others may have committed for a skipped round. A member that has fetched the parent learns that from its state request.

@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/restart"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // newDiskBuilder returns a builder with the genesis of a diskNetwork of four members.
@@ -87,16 +85,12 @@ func TestRoundsAfterAnEndorsedHandoverAreUnknown(t *testing.T) {
 	require.True(t, n.resumeAfterHandover().IsUnknown(6))
 }
 
-// The same, but the former committee's logged votes have completed the handover's ordinary certificate.
-func TestKnownLateCertificateOfADroppedHandoverSkipsServedRounds(t *testing.T) {
+// The same, but the handover has an ordinary certificate, which only the disks from before that restart hold.
+func TestRoundsAfterALateHandoverAreUnknown(t *testing.T) {
 	n, _, _ := newHandoverNetwork(t)
 	header := n.resumeAfterHandover()
-	knownbug.ExpectAtMost(t, "CO751", "the first round of the next committee", header.Round, 8)
-	var violation error
-	if !header.IsUnknown(6) {
-		violation = fmt.Errorf("round %d does not leave round 6 unknown, which the former committee may have served", header.Round)
-	}
-	knownbug.ExpectFailure(t, "CO751", violation)
+	require.LessOrEqual(t, header.Round, uint64(8))
+	require.True(t, header.IsUnknown(6))
 }
 
 // The members start before round 5 is due, so no fence applies. The former committee may have certified rounds 5 and 6.

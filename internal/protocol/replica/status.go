@@ -195,6 +195,8 @@ func (r *Replica) explainRefusal() string {
 	case signing.RefusalUncertifiedHandover:
 		return fmt.Sprintf("the handover in round %d was the base of a restart, so the new committee restarts too",
 			r.tip.Header.Round)
+	case signing.RefusalLateHandover:
+		return fmt.Sprintf("the round after the handover in round %d has passed, so the new committee restarts", r.tip.Header.Round)
 	case signing.RefusalStaleSeal:
 		return fmt.Sprintf("the seal after round %d has no later round or too few usable commits, so the committee restarts",
 			r.tip.Header.Round)

@@ -98,6 +98,9 @@ func (r *Replica) advanceSlot(s *slot) (isFinished bool) {
 // advanceHeight returns the decided block of h, or nil.
 func (r *Replica) advanceHeight(h *height) *pool.Block {
 	h.exchange.NoteArrivals()
+	for _, vote := range h.signing.ReleaseHandoverVotes() {
+		r.members.SendToMembers(r.members.Others, wire.NewVoteMessage(h.number, vote))
+	}
 	switch {
 	case h.agreement.Frozen() != nil || h.agreement.Decision() != nil || !r.isVoting():
 	case h.pool.IsAwaitingParent() && !r.shouldFreezeBeforeParent(h):

@@ -25,6 +25,8 @@ const (
 	RefusalFence
 	// RefusalUncertifiedHandover means that the former committee may have certified other rounds, which a header must not call skipped.
 	RefusalUncertifiedHandover
+	// RefusalLateHandover means the same for a certified handover whose next round has passed.
+	RefusalLateHandover
 	// RefusalStaleSeal means that the slot has sealed a round that its parent has passed, or that closed sets may allow no seal.
 	RefusalStaleSeal
 )
@@ -47,6 +49,8 @@ func (s *State) GetRefusal() Refusal {
 		return RefusalFence
 	case s.getHandoverRestart() != 0:
 		return RefusalUncertifiedHandover
+	case s.lateHandoverRestart != 0:
+		return RefusalLateHandover
 	case s.hasStaleSeal() || s.hasBlockedSeal():
 		return RefusalStaleSeal
 	case !s.tip.HasHistory():

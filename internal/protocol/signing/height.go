@@ -50,6 +50,8 @@ type Height struct {
 	completeBlock *pool.Block
 	// finalized is the highest notarization for which this member has cast finalize, or nil.
 	finalized *consensus.Certificate
+	// withheldVotes are an earlier process's votes for a handover, which Agreement neither counts nor resends.
+	withheldVotes []*wire.Vote
 }
 
 func (s *State) newHeight(tip chain.Tip, number uint64, entries *pool.Pool, excludedMembers chain.Bitmap, effects Effects) *Height {
@@ -121,7 +123,7 @@ func (h *Height) Commit(round uint64, report chain.Reveal) bool {
 	}
 
 	// The fence covers a slot only if no honest commit there is below its stamp.
-	if round < h.getMinRound() && round != h.Pool.GetCommitRound() {
+	if round < h.getMinRound() && round != h.Pool.GetCommitRound() || h.LeavesGapAfterHandover(round) {
 		return false
 	}
 

@@ -122,10 +122,17 @@ func (h *Height) restoreBlock(description *wire.Block) *pool.Block {
 	return block
 }
 
+// restoreVote withholds a vote for a handover until ReleaseHandoverVotes. The vote still gives its ballot and its endorsement,
+// and the reservation keeps this process from contradicting it.
 func (h *Height) restoreVote(message *wire.Vote) {
-	_, ok := message.Parse()
-	if ok && h.self >= 0 {
-		h.Agreement.RestoreVote(message)
-		h.noteVote(message)
+	vote, ok := message.Parse()
+	if !ok || h.self < 0 {
+		return
 	}
+	if h.isHandoverVote(vote) {
+		h.withheldVotes = append(h.withheldVotes, message)
+	} else {
+		h.Agreement.RestoreVote(message)
+	}
+	h.noteVote(message)
 }

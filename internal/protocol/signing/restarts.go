@@ -119,21 +119,7 @@ func (s *State) GetMinRestart() uint64 {
 		return 0
 	}
 	highest := max(s.GetFence(s.tip.Committee), s.highestRound, s.log.enteredRestart, s.log.incarnation)
-	return max(highest+1, s.log.stamp, s.getHandoverRestart())
-}
-
-// getHandoverRestart returns the lowest restart that the next committee needs after the tip, or 0 if it needs none.
-// It needs one if the certificate of the handover follows a restart of the former committee. An endorsement does not name that restart.
-func (s *State) getHandoverRestart() uint64 {
-	if header := s.tip.Header; header.IsHandover() && s.tip.Incarnation == header.Incarnation {
-		if round := s.config.GetRound(header.Height); round != nil {
-			if round.Certificate.View == restart.EndorsementView {
-				return header.Round + 1
-			}
-			return round.Certificate.Incarnation
-		}
-	}
-	return 0
+	return max(highest+1, s.log.stamp, s.getHandoverRestart(), s.lateHandoverRestart)
 }
 
 // EnterRestart leaves all lower incarnations and logs that. It returns nil if the rules forbid it.

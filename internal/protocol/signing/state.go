@@ -45,6 +45,8 @@ type State struct {
 	stamp         uint64
 	// highestRound is the highest round of the tip, and of a block of the window that is sealed or has an own vote.
 	highestRound uint64
+	// lateHandoverRestart is the lowest restart that FenceLateHandover allows, or 0.
+	lateHandoverRestart uint64
 
 	// loggedBallot is that of the log, or nil if there is none or it does not link to the stored chain.
 	loggedBallot *restart.Ballot

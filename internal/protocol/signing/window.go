@@ -15,7 +15,7 @@ func (s *State) SetTip(tip chain.Tip, decision *restart.Ballot) (openCount int) 
 	isContinued := !s.isBehindLog && tip.Scope() == s.tip.Scope() && tip.Header.Height > s.tip.Header.Height
 	// Logged votes on top of a lost round are repeated only once that is stored again.
 	s.log.isBinding = s.log.isBinding || s.isBehindLog
-	s.tip = tip
+	s.tip, s.lateHandoverRestart = tip, 0
 	s.self = tip.Committee.FindMember(s.log.publicKey)
 	s.updateStamp()
 	if cmp.Or(cmp.Compare(tip.MinRound(), s.log.stamp), cmp.Compare(tip.Incarnation, s.log.incarnation)) > 0 {
