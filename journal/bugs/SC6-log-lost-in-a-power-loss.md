@@ -1,16 +1,27 @@
 # SC6: a member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a run at full size (a model)
-- **Test:** the expected failure `TestKnownLogThatAPowerLossDestroysKeepsItsMemberOut` (`internal/protocol/scenarios/recovery`)
+- **Test:** `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), the search `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`),
+  and [a script](../scripts/log_lost_in_a_power_loss.py) on real processes
 
 **Symptom.** One of seven members loses its disk in a power loss. The chain resumes without it. Two others crash 18 s later, and the five publish nothing until `oracle accept-data-loss`.
 
-**Cause.** It is not that of CO604. Ticks are not logged, so a member that has just started may have amplified any tick up to its horizon, and answers with that. All have just started, so the loss lasts until the chain has passed the horizon.
-If the chain stops earlier, the member cannot exclude a lost vote for the tip's child, and enters no restart.
+**Cause.** It is not that of CO604. Ticks were not logged, so a member that had just started might have amplified any tick up to its horizon, and answered with that. All had just started, so the loss lasted until the chain had passed the horizon.
+If the chain stopped earlier, the member could not exclude a lost vote for the tip's child, and entered no restart.
 
-| Option, none built | Obstacle |
+**Fix.** The log's start record has a bound on the member's ticks and requests, which is synced before they are sent. An answer carries that bound beside the horizon. [The protocol](../../docs/internals/protocol.md#fence) has the argument.
+A lost log, one of 0.3.0, and a forward step of the clock give the horizon. A start lowers the bound to its horizon, so a clock that was far ahead has no lasting effect.
+
+| Option | Result |
 |---|---|
-| Use the tick bounds if every member has answered | One absent member defeats it, and it needs clocks that never start behind, which a lost log does not need today |
-| Bound the loss by the answers' logged reservations | A vote follows a logged decision, but a commit or an entry into a restart follows only unlogged ticks or requests. The member could sign twice |
-| Log a bound on the own ticks and requests with each reservation, and answer with that instead of the horizon if the log is intact | The one to try. It is free in healthy rounds, and costs a sync for each tick of a stall. Faulty and rolled-back members are under a third together, so two quorums share an intact honest member. It changes the signing rules, and needs their exhaustive search |
+| Use the tick bounds if every member has answered | Not built. One absent member defeats it, and it needs clocks that never start behind, which a lost log does not need |
+| Bound the loss by the answers' logged reservations | Not built. A commit or an entry into a restart follows only unlogged ticks or requests, so the member could sign twice |
+| Let the logged bound replace the horizon in the answer | Not built. The fence of an old log also uses that horizon, and must hold if every log is old |
+| A third value in the answer, which only a lost log uses | Chosen |
+
+The search combines the answers of the real signing code, for 4 to 7 members of equal weight. It finds the violation if faulty members and old logs together reach a third, which the assumptions exclude.
+The simulator's first starts now have the log that `oracle init` writes. Its empty log had no bound.
+
+**Cost.** A healthy round has no further sync, because the reservation of a round covers the tick of the next. Any other tick or request of a member waits for one sync: after a gap, in a stall, and while the member is fenced or catching up.
+A member with a lost log still cannot enter the first restart after the power loss. If the quorum needs it there, absent members and lost logs together hold a third, and its operator must accept the loss.

@@ -11,6 +11,8 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/protocol/signing"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
 // eventLimitPerLink bounds the events per pair of nodes in one workWindow, so that a livelock ends as a violation.
@@ -130,6 +132,7 @@ func (s *simulation) createNodes() {
 	ids := append(ListNodes(0, s.idCount), s.config.Twins...)
 	for index, id := range ids {
 		n := &node{id: id, index: index, name: strconv.Itoa(id), keys: fakeKeys{key: NewMemberKey(id), costs: s.config.Costs},
+			disk:        disk{log: []*wire.Record{signing.NewInitialRecord(NewMemberKey(id))}},
 			isByzantine: slices.Contains(s.config.Byzantine, id) || slices.Contains(s.config.Twins, id),
 			wallOffset:  s.drawDuration(2*s.config.MaxClockOffset) - s.config.MaxClockOffset,
 			driftPPM:    s.random.Int64N(2*s.config.MaxDriftPPM+1) - s.config.MaxDriftPPM,

@@ -1,6 +1,7 @@
 package restart
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/pico-markets/oracle/chain"
@@ -48,6 +49,8 @@ type startState struct {
 	// dueRound bounds the ticks of earlier processes by their own clocks, and startHorizon their amplified ticks too.
 	dueRound     TickBound
 	startHorizon uint64
+	// loggedBound is like startHorizon, but trusts the log at the process's start.
+	loggedBound uint64
 	// limit is the lowest horizon since Start. It follows the correction of a clock that was far ahead,
 	// which would otherwise fence this process until that time.
 	limit   uint64
@@ -58,7 +61,7 @@ type startState struct {
 }
 
 // quorumBounds are the highest stamps that the answers of a quorum allow for a forgotten signature.
-// oldLog holds if no member is faulty, and lostLog also otherwise.
+// oldLog holds if no member is faulty, and lostLog also if faulty members and old logs together hold under W/3.
 type quorumBounds struct {
 	oldLog, lostLog uint64
 }
@@ -79,12 +82,21 @@ func (f *Fence) Start(nonce uint64, dueRound TickBound) {
 	f.startState = startState{
 		dueRound:     f.dueRound.raiseTo(dueRound),
 		startHorizon: max(f.startHorizon, f.horizon),
+		loggedBound:  max(f.loggedBound, f.horizon),
 		limit:        f.horizon,
 		nonce:        nonce,
 		bounds:       map[chain.Hash]quorumBounds{},
 	}
 	f.answers = map[chain.MemberKey]*wire.FenceAnswer{f.key: f.NewAnswer(nonce)}
 }
+
+// LoadTickBound follows the first Start with the log's bound on the ticks and requests of earlier processes, or 0 if it has none.
+func (f *Fence) LoadTickBound(bound uint64) {
+	f.loggedBound = min(f.loggedBound, cmp.Or(bound, f.loggedBound))
+}
+
+// GetTickBoundToLog returns the bound that the log must hold before a tick or request is sent.
+func (f *Fence) GetTickBoundToLog() uint64 { return max(f.loggedBound, f.highestTick) }
 
 // Save precedes the Observe and the Start that follow a step of the clock.
 func (f *Fence) Save() { f.saved = f.startState }
@@ -104,7 +116,10 @@ func (f *Fence) Nonce() uint64 { return f.nonce }
 // NewAnswer answers the request with nonce.
 func (f *Fence) NewAnswer(nonce uint64) *wire.FenceAnswer {
 	bound := f.dueRound.raiseTo(TickBound{Round: f.highestTick})
-	return &wire.FenceAnswer{Nonce: nonce, TickBound: bound.Round, MinMemberCount: bound.MinMemberCount, StartHorizon: f.startHorizon}
+	return &wire.FenceAnswer{
+		Nonce: nonce, TickBound: bound.Round, MinMemberCount: bound.MinMemberCount,
+		StartHorizon: f.startHorizon, LoggedTickBound: f.loggedBound,
+	}
 }
 
 // HasAnswer reports whether peer has answered since the last Start.
@@ -118,6 +133,7 @@ func (f *Fence) ReceiveAnswer(peer chain.MemberKey, answer *wire.FenceAnswer) bo
 	}
 	f.answers[peer] = &wire.FenceAnswer{
 		TickBound: answer.GetTickBound(), MinMemberCount: answer.GetMinMemberCount(), StartHorizon: answer.GetStartHorizon(),
+		LoggedTickBound: cmp.Or(answer.GetLoggedTickBound(), answer.GetStartHorizon()),
 	}
 	clear(f.bounds)
 	return true
@@ -129,7 +145,7 @@ func (f *Fence) GetRound(committee *chain.Committee) uint64 {
 }
 
 // LimitLoss returns the highest stamp of a lost signature in the instances of committee, given the logged bound lostThrough.
-// Unlike GetRound it holds beside faulty members, and beside members that have forgotten their ticks.
+// Unlike GetRound it holds beside faulty members, and beside members that have lost their logs.
 func (f *Fence) LimitLoss(committee *chain.Committee, lostThrough uint64) uint64 {
 	return min(lostThrough, f.limit, f.getBounds(committee).lostLog)
 }
@@ -143,6 +159,7 @@ func (f *Fence) getBounds(committee *chain.Committee) quorumBounds {
 		return TickBound{answer.GetTickBound(), answer.GetMinMemberCount()}.getRound(committee)
 	}
 	getAnyTick := func(answer *wire.FenceAnswer) uint64 { return max(getTickBound(answer), answer.GetStartHorizon()) }
+	getLoggedTick := func(answer *wire.FenceAnswer) uint64 { return max(getTickBound(answer), answer.GetLoggedTickBound()) }
 	own := f.answers[f.key]
 	bounds := quorumBounds{
 		oldLog: min(
@@ -150,7 +167,7 @@ func (f *Fence) getBounds(committee *chain.Committee) quorumBounds {
 			// The other members of a quorum exceed W/3, so one of them has ticked. A fast own clock then costs no round.
 			f.findQuorumBound(committee, 0, getAnyTick),
 		),
-		lostLog: f.findQuorumBound(committee, getAnyTick(own), getAnyTick),
+		lostLog: f.findQuorumBound(committee, getAnyTick(own), getLoggedTick),
 	}
 	f.bounds[committee.Hash()] = bounds
 	return bounds

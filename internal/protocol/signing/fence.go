@@ -99,6 +99,14 @@ func (s *State) logEndOfLoss() {
 	}
 }
 
+// logTickBound has the log cover a member's ticks and requests before they are sent, for the answers of its later processes.
+func (s *State) logTickBound() {
+	if bound := s.config.Fence.GetTickBoundToLog(); s.self >= 0 && bound > s.log.tickBound {
+		s.log.tickBound = bound
+		s.log.writePromises()
+	}
+}
+
 // ObserveFenceStart must follow each further restart.Fence.Start. The clock that has dated a loss may have been behind.
 func (s *State) ObserveFenceStart() {
 	if s.isLossRecent {

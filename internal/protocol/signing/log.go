@@ -22,6 +22,8 @@ type promises struct {
 	lostThrough          uint64
 	// reservedRound is the highest stamp at which this member may have signed without a sync.
 	reservedRound uint64
+	// tickBound is the highest round that this member may have ticked or requested.
+	tickBound uint64
 }
 
 // log is this process's view of the write-ahead log, which holds the promises and the slots in progress.
@@ -51,7 +53,7 @@ type log struct {
 
 // NewInitialRecord returns the only record in the log of a key that has never run.
 func NewInitialRecord(key chain.MemberKey) *wire.Record {
-	return &wire.Record{Body: &wire.Record_Start{Start: &wire.LogStart{PublicKey: key[:]}}}
+	return &wire.Record{Body: &wire.Record_Start{Start: &wire.LogStart{PublicKey: key[:], TickBound: 1}}}
 }
 
 // findStart returns the start record that counts, or nil.
@@ -95,7 +97,7 @@ func (p promises) newStartRecord() *wire.Record {
 		PublicKey: p.publicKey[:], ParentHash: p.parentHash[:], Stamp: p.stamp, Incarnation: p.incarnation,
 		IsClosed: p.isClosed, RestartDecision: p.restartDecision,
 		EnteredRestart: p.enteredRestart, RestartCommitteeHash: p.restartCommitteeHash[:], LostThrough: p.lostThrough,
-		ReservedRound: p.reservedRound,
+		ReservedRound: p.reservedRound, TickBound: p.tickBound,
 	}
 	return &wire.Record{Height: p.height, Body: &wire.Record_Start{Start: start}}
 }
@@ -110,9 +112,10 @@ func (l *log) writePromises() {
 }
 
 // reserveRound has the log fence later processes through round, before this step's messages are sent.
+// The same write covers the tick of the next round.
 func (l *log) reserveRound(round uint64) {
 	if round > l.reservedRound {
-		l.reservedRound = round
+		l.reservedRound, l.tickBound = round, max(l.tickBound, round+1)
 		l.writePromises()
 	}
 }
@@ -170,6 +173,7 @@ type Writes struct {
 // TakeWrites returns the writes since the last call.
 func (s *State) TakeWrites() Writes {
 	s.logEndOfLoss()
+	s.logTickBound()
 	l := &s.log
 	writes := Writes{Preceding: l.preceding, Records: l.unwritten, IsReplacement: l.isReplaced}
 	// A signature in the step that moves the window may depend on the new tip.

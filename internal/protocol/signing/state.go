@@ -71,12 +71,15 @@ func NewState(config Config, tip chain.Tip) *State {
 	start := findStart(records).GetStart()
 	switch key := start.GetPublicKey(); {
 	case config.IsLogLost || len(key) > 0 && !bytes.Equal(key, s.log.publicKey[:]):
+		start = nil
 		s.markLogLost()
 	case start.GetStamp() == 0:
 		s.migrateFormat1Log(records)
 	default:
 		s.log.load(records)
 	}
+	config.Fence.LoadTickBound(start.GetTickBound())
+	s.log.tickBound = config.Fence.GetTickBoundToLog()
 	return s
 }
 

@@ -1768,8 +1768,10 @@ type FenceAnswer struct {
 	StartHorizon uint64 `protobuf:"varint,3,opt,name=start_horizon,json=startHorizon,proto3" json:"start_horizon,omitempty"`
 	// The lead grows with the committee. Under one with fewer members than this, the bound is tick_bound - 1.
 	MinMemberCount uint32 `protobuf:"varint,4,opt,name=min_member_count,json=minMemberCount,proto3" json:"min_member_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest round that an earlier process of the sender has ticked or requested, unless its log is old. 0 stands for start_horizon.
+	LoggedTickBound uint64 `protobuf:"varint,5,opt,name=logged_tick_bound,json=loggedTickBound,proto3" json:"logged_tick_bound,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FenceAnswer) Reset() {
@@ -1826,6 +1828,13 @@ func (x *FenceAnswer) GetStartHorizon() uint64 {
 func (x *FenceAnswer) GetMinMemberCount() uint32 {
 	if x != nil {
 		return x.MinMemberCount
+	}
+	return 0
+}
+
+func (x *FenceAnswer) GetLoggedTickBound() uint64 {
+	if x != nil {
+		return x.LoggedTickBound
 	}
 	return 0
 }
@@ -2648,6 +2657,8 @@ type LogStart struct {
 	LostThrough uint64 `protobuf:"varint,10,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
 	// Records of seal heights with a stamp up to this round may be missing, so a later process signs nothing there.
 	ReservedRound uint64 `protobuf:"varint,11,opt,name=reserved_round,json=reservedRound,proto3" json:"reserved_round,omitempty"`
+	// The member has ticked and requested no round above this one. It is 0 in the logs of release 0.3.0.
+	TickBound     uint64 `protobuf:"varint,12,opt,name=tick_bound,json=tickBound,proto3" json:"tick_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2755,6 +2766,13 @@ func (x *LogStart) GetLostThrough() uint64 {
 func (x *LogStart) GetReservedRound() uint64 {
 	if x != nil {
 		return x.ReservedRound
+	}
+	return 0
+}
+
+func (x *LogStart) GetTickBound() uint64 {
+	if x != nil {
+		return x.TickBound
 	}
 	return 0
 }
@@ -2962,13 +2980,14 @@ const file_wire_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\fR\x05round\x12\x1e\n" +
 	"\n" +
 	"transcript\x18\x02 \x01(\fR\n" +
-	"transcript\"\x91\x01\n" +
+	"transcript\"\xbd\x01\n" +
 	"\vFenceAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"tick_bound\x18\x02 \x01(\x04R\ttickBound\x12#\n" +
 	"\rstart_horizon\x18\x03 \x01(\x04R\fstartHorizon\x12(\n" +
-	"\x10min_member_count\x18\x04 \x01(\rR\x0eminMemberCount\"\xc7\x03\n" +
+	"\x10min_member_count\x18\x04 \x01(\rR\x0eminMemberCount\x12*\n" +
+	"\x11logged_tick_bound\x18\x05 \x01(\x04R\x0floggedTickBound\"\xc7\x03\n" +
 	"\x0eRestartMessage\x12%\n" +
 	"\x0ecommittee_hash\x18\x01 \x01(\fR\rcommitteeHash\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12.\n" +
@@ -3029,7 +3048,7 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"end_height\x18\x04 \x01(\x04R\tendHeight\x12*\n" +
 	"\x05votes\x18\x05 \x03(\v2\x14.oracle.wire.v2.VoteR\x05votes\x12\x17\n" +
-	"\ahas_gap\x18\x06 \x01(\bR\x06hasGap\"\xbc\x03\n" +
+	"\ahas_gap\x18\x06 \x01(\bR\x06hasGap\"\xdb\x03\n" +
 	"\bLogStart\x12*\n" +
 	"\x11lost_below_height\x18\x01 \x01(\x04R\x0flostBelowHeight\x12\x1d\n" +
 	"\n" +
@@ -3044,7 +3063,9 @@ const file_wire_proto_rawDesc = "" +
 	"\x16restart_committee_hash\x18\t \x01(\fR\x14restartCommitteeHash\x12!\n" +
 	"\flost_through\x18\n" +
 	" \x01(\x04R\vlostThrough\x12%\n" +
-	"\x0ereserved_round\x18\v \x01(\x04R\rreservedRound\";\n" +
+	"\x0ereserved_round\x18\v \x01(\x04R\rreservedRound\x12\x1d\n" +
+	"\n" +
+	"tick_bound\x18\f \x01(\x04R\ttickBound\";\n" +
 	"\tOwnCommit\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x16\n" +
 	"\x06reveal\x18\x02 \x01(\fR\x06revealB7Z5github.com/pico-markets/oracle/internal/protocol/wireb\x06proto3"

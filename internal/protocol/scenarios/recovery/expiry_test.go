@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -41,25 +40,18 @@ func TestRestartAfterAnEndedLossOfTheLogKeepsTheQuorum(t *testing.T) {
 }
 
 // Member 2 loses its disk in a power loss. Two other members crash 18 s later, before the chain has passed the horizon of that start.
-func TestKnownLogThatAPowerLossDestroysKeepsItsMemberOut(t *testing.T) {
+func TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon(t *testing.T) {
 	const period, powerLossAt, crashAt = 2 * time.Second, 8900 * time.Millisecond, 26600 * time.Millisecond
-	const acceptedAt = 80 * time.Second
 	config := sim.NewConfig(7)
 	config.Period, config.Deadline, config.Rounds, config.Liveness = period, chain.MinDeadline, 50, sim.LivenessNone
 	config.Faults = []sim.Fault{
 		{At: powerLossAt, Duration: 2 * time.Second, Nodes: []int{2}, Effect: sim.Crash{Disk: sim.DiskWiped}},
 		{At: powerLossAt, Duration: 2 * time.Second, Nodes: []int{0, 1, 3, 4, 5, 6}, Effect: sim.Crash{}},
 		{At: crashAt, Nodes: []int{4, 5}, Effect: sim.Crash{}},
-		{At: acceptedAt, Nodes: []int{2}, Effect: sim.AcceptDataLoss{}},
 	}
 	result := scenarios.RunAttack(t, &config)
 	require.NotNil(t, result.FindRound(12), "the chain resumes after the power loss")
-	requireRoundsFrom(t, &config, result, acceptedAt+5*time.Second, 5)
-	var violation error
-	if result.FindRound(30) == nil {
-		violation = fmt.Errorf("5 of 7 members have published nothing from %v to %v", crashAt, acceptedAt)
-	}
-	knownbug.ExpectFailure(t, "SC6", violation)
+	requireRoundsFrom(t, &config, result, crashAt, 5)
 }
 
 // All members start from snapshots that precede round 2, with clocks that are 20 s behind and stay so.
