@@ -260,7 +260,7 @@ These were only read: clock steps, reveals at a reconnection, the checks of ball
 | Lead | State |
 |---|---|
 | A base that the backfill stores does not wake `searchBaseCertificates`. One gateway answered `unknown` for about 40 s while all its upstreams had the certificate | Open |
-| With slow clocks, the quorum's answers can close the fence, and `advanceDiscovery` then stops asking gateways and non-members. So a reachable node with a later round may not prevent KN1 | Open |
+| With slow clocks, the quorum's answers can close the fence, and `advanceDiscovery` then stops asking gateways and non-members. So a reachable node with a later round may not prevent KN1 | Confirmed and [fixed](bugs/KN1-old-disks-with-slow-clocks.md) later |
 | `advanceDeparture` counts a member as a holder if its status does not list the height. A member that has jumped over the base lists nothing, so the only holder can report `retired` | Open |
 | `keepPassedHeights` tests only the two ends of a range for a gap. A gap in the middle, as `oracle restore` can leave, drops the range before the backfill shows its base | Open |
 | A succession from one source changes `GatewayRequest.CommitteeHash`. If that source then fails, a gateway whose target precedes the handover can supply nothing to that process | Open |

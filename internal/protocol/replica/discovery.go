@@ -66,12 +66,37 @@ func (r *Replica) awaitsFirstRound() bool {
 	return r.tip.Header.Height == 0 && !r.clock.HasReached(r.discovery.startAt+timeout)
 }
 
+// isUnfencedByClocksAlone reports whether only the clocks of a quorum that has just started say that this member has forgotten nothing.
+// They are wrong after a start from old disks with slow clocks, so the search for later rounds goes on until the first signature.
+func (r *Replica) isUnfencedByClocksAlone() bool {
+	stamp := r.signing.GetStamp()
+	return r.members.Self >= 0 && !r.signing.HasSigned() && stamp <= r.fence.Limit() && r.signing.GetFence(r.tip.Committee) < stamp &&
+		!r.fence.HasThirdStartedBefore(r.tip.Committee, stamp)
+}
+
+// awaitsLaterRounds reports whether the first commit waits for a gateway or a proven round. That ends with the commits of W/3.
+func (r *Replica) awaitsLaterRounds(h *height) bool {
+	endAt := r.discovery.startAt + policy.DiscoveryTimeout
+	if r.clock.HasReached(endAt) || h.pool.GetCommitRound() != 0 || !r.isUnfencedByClocksAlone() {
+		return false
+	}
+	r.clock.ScheduleAt(endAt)
+	return r.expectsLaterRounds()
+}
+
 // advanceDiscovery follows advanceRestart. If members of W/3 are ahead, the others cannot restart without them, and need no proof.
 func (r *Replica) advanceDiscovery() {
 	d := &r.discovery
 	if r.getOpenFence(r.signing.GetFence(r.tip.Committee)) == 0 {
 		d.hasEnded = true
-		clear(d.gatewayRounds)
+		if !r.isUnfencedByClocksAlone() {
+			clear(d.gatewayRounds)
+			return
+		}
+		r.requestLagProofs()
+		if r.config.GatewayCount > 0 {
+			r.askGateways()
+		}
 		return
 	}
 	situation, requester := r.getSituation(), &r.restarts.requester

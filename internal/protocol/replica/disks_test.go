@@ -35,6 +35,8 @@ type diskNetwork struct {
 	checkpointHeight uint64
 	// checkRetiredKeys is the Config.CheckRetiredKeys of later starts.
 	checkRetiredKeys func(*chain.Header) error
+	// gateway, if not nil, is configured at later starts. It answers only while it is not paused.
+	gateway *diskNode
 }
 
 type link [2]int
@@ -114,11 +116,15 @@ func (n *diskNetwork) startNodes(ids ...int) {
 	for _, id := range ids {
 		node := n.nodes[id]
 		node.key = chaintest.NewKey(id).PublicKey()
+		gatewayCount := 0
+		if n.gateway != nil {
+			gatewayCount = 1
+		}
 		var err error
 		node.machine, err = replica.New(replica.Config{
 			Genesis: n.genesis, Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, Random: n.random,
 			Sample:  func([]string) chain.Report { return chain.NewExactReport([]chain.Price{chain.MinPrice}) },
-			History: node, Log: slices.Clone(node.log), IsLogLost: node.isLogLost,
+			History: node, Log: slices.Clone(node.log), IsLogLost: node.isLogLost, GatewayCount: gatewayCount,
 			Checkpoint: signing.Checkpoint{Height: n.checkpointHeight}, CheckRetiredKeys: n.checkRetiredKeys,
 		}, n.now)
 		require.NoError(n.t, err)
@@ -249,6 +255,19 @@ func (n *diskNetwork) performOutput(id int, output *replica.Output) {
 	for _, job := range output.SyncJobs {
 		n.sendMessage(id, job.Peer, blocksync.Answer(node, job.Message, job.TargetSize))
 	}
+	if request := output.GatewayRequest; request != nil && !n.gateway.isPaused {
+		answer := n.gateway.answerAsGateway(request)
+		n.queueInput(id, func(machine *replica.Replica) { machine.ReceiveGatewayAnswer(n.now, answer) })
+	}
+}
+
+func (n *diskNode) answerAsGateway(request *blocksync.GatewayRequest) *blocksync.GatewayAnswer {
+	answer := &blocksync.GatewayAnswer{GatewayRequest: *request, LatestRound: n.rounds[len(n.rounds)-1].Header.Round}
+	if request.Tip.Height < n.LatestHeight() {
+		message := &wire.Message{Height: request.Tip.Height + 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{}}}
+		answer.Response = blocksync.Answer(n, message, 1<<20).GetSyncResponse()
+	}
+	return answer
 }
 
 func (n *diskNetwork) sendMessage(from int, key chain.MemberKey, message *wire.Message) {

@@ -74,7 +74,7 @@ func (r *Replica) estimateSampleTime() {
 
 // sampleAndCommit commits once per seal height, at the sample time of the round that has a tick quorum.
 func (r *Replica) sampleAndCommit(h *height) {
-	if !h.pool.IsSeal() || h.signing.HasCommitted() || h.sampleAt == 0 {
+	if !h.pool.IsSeal() || h.signing.HasCommitted() || h.sampleAt == 0 || r.awaitsLaterRounds(h) {
 		return
 	}
 	// The report of a handover must approve the change again, which an unpublished slot may have scheduled.

@@ -47,9 +47,9 @@ func (r *Replica) advanceSync() {
 		delay = r.members.Timing.Unit
 	}
 
-	// Non-members matter only to a node whose committee is gone.
+	// Non-members matter only to a node whose committee is gone, or may have forgotten rounds.
 	needsNonMembers := sync.OnceValue(func() bool {
-		return !r.isCaughtUp || !r.hasResponsiveQuorum() || r.isLagProven()
+		return !r.isCaughtUp || !r.hasResponsiveQuorum() || r.isLagProven() || r.isUnfencedByClocksAlone()
 	})
 	if r.loadTipHistory() {
 		r.resumeAfterSync()

@@ -150,6 +150,17 @@ func (f *Fence) LimitLoss(committee *chain.Committee, lostThrough uint64) uint64
 	return min(lostThrough, f.limit, f.getBounds(committee).lostLog)
 }
 
+// HasThirdStartedBefore reports whether answering members of W/3 have a start horizon below stamp.
+func (f *Fence) HasThirdStartedBefore(committee *chain.Committee, stamp uint64) bool {
+	var weight uint64
+	for _, member := range committee.Members {
+		if answer := f.answers[member.PublicKey]; answer != nil && answer.GetStartHorizon() < stamp {
+			weight += member.Weight
+		}
+	}
+	return committee.ReachesThird(weight)
+}
+
 // getBounds relies on the quorum of ticks or requests that precedes every signature. docs/internals/protocol.md has the arguments.
 func (f *Fence) getBounds(committee *chain.Committee) quorumBounds {
 	if bounds, isCached := f.bounds[committee.Hash()]; isCached {
