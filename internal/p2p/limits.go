@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/timer"
 )
 
 // MaxReplyBytes limits a message that the receiver asked for with Message.ExpectsLargeReply.
@@ -37,6 +38,8 @@ type limits struct {
 	nonMemberCount    int
 	// These bound the queued messages that have one recipient, which are those that a peer can draw.
 	allMembersQueueBytes, allNonMembersQueueBytes int
+	// jointReportBytes bounds the reports that Send writes together with its urgent messages.
+	jointReportBytes int
 	// largeReplyCount bounds the non-members that are sending more than their messageBytes.
 	largeReplyCount int
 	// allMembersReplyBytes bounds the unfinished messages of members that exceed their messageBytes.
@@ -64,6 +67,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
+	jointReportBytes: timer.MaxJointRevealBytes,
 	member: peerLimits{messageBytes: 128 << 10, messageBytesPerMember: 128, readRate: 512 << 10, readBurst: 4 << 20,
 		frameRate: 48, frameBurst: 128, queueBytes: 16 << 20, queueLength: 4 * chain.MaxMembers},
 	nonMember: peerLimits{messageBytes: 128 << 10, readRate: 1 << 20, readBurst: 2 << 20, frameRate: 128, frameBurst: 256,

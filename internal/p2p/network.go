@@ -237,7 +237,7 @@ func (n *Network) register(c, replaceable *connection) (existingConnection *conn
 	isClaimed := n.isArbiter(c.peer) && c.enqueue(queuedFrame{frame: frame{frameHello, n.newHello(c.generation).encode()}})
 	n.mutex.Unlock()
 	if isClaimed {
-		c.flush()
+		c.flush(false)
 	}
 	// A new goroutine leaves the large stack of the handshake behind.
 	n.goroutines.Go(func() { n.serve(c, previous) })

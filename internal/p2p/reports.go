@@ -8,8 +8,8 @@ import (
 type reportSender struct {
 	message *reportcode.Message
 	codings map[*reportcode.Message][]byte
-	// savedBytes is the sum over the recipients.
-	savedBytes int
+	// queuedBytes and savedBytes are sums over the recipients.
+	queuedBytes, savedBytes int
 }
 
 // newReportSender returns nil unless message has a report.
@@ -33,6 +33,7 @@ func (s *reportSender) enqueue(c *connection, isShared bool) (isClaimed bool) {
 		coded = reportcode.Encode(*s.message, *c.sentReport)
 		s.codings[c.sentReport] = coded
 	}
+	s.queuedBytes += min(len(coded), len(s.message.Payload))
 	if len(coded) >= len(s.message.Payload) {
 		return c.enqueue(queuedFrame{frame{frameBulkEnd, s.message.Payload}, isShared})
 	}

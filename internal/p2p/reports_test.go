@@ -119,3 +119,48 @@ func TestInvalidReportClosesTheConnection(t *testing.T) {
 		})
 	}
 }
+
+// writeRecorder passes the size of each direct write to record.
+type writeRecorder struct {
+	net.Conn
+	record func(size int)
+}
+
+func (w writeRecorder) TryWrite(data []byte) (int, error) {
+	w.record(len(data))
+	return w.Write(data)
+}
+
+func TestUrgentMessagesToAllPeersPrecedeLargeReports(t *testing.T) {
+	var mutex sync.Mutex
+	var writeSizes []int
+	sender := startNode(t, 0, withoutPings, func(config *Config, limits *limits) {
+		limits.jointReportBytes = chain.ReportSize(4000)
+		config.Dial = func(context.Context, chain.MemberKey, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
+		config.WrapConn = func(conn net.Conn, _ chain.MemberKey) net.Conn {
+			return writeRecorder{conn, func(size int) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				writeSizes = append(writeSizes, size)
+			}}
+		}
+	})
+	var receivers []*testNode
+	for id := 1; id <= 2; id++ {
+		receiver := startNode(t, id, withAddresses(sender), withoutPings)
+		receiver.SetMesh(getKeys(0, id))
+		waitUntilConnected(t, sender, receiver)
+		receivers = append(receivers, receiver)
+	}
+
+	report, urgent := newReportMessage(4000, 0, 1, 2), Message{To: getKeys(1, 2), Payload: make([]byte, 2000)}
+	sender.Send(report, urgent)
+	for _, receiver := range receivers {
+		require.Equal(t, [][]byte{urgent.Payload, report.Payload}, receiver.waitForMessages(2))
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	writeSizes = slices.DeleteFunc(writeSizes, func(size int) bool { return size < len(urgent.Payload) })
+	require.Len(t, writeSizes, 4)
+	assert.Less(t, max(writeSizes[0], writeSizes[1]), 2*len(urgent.Payload))
+}

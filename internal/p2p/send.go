@@ -12,9 +12,12 @@ import (
 const batchBytes = 32 << 10
 
 // Send queues messages for their connected recipients and never blocks. Each peer's messages leave
-// in one write, the most distant peer's first, because its answer takes longest. It returns the bytes that the coding of reports has saved.
+// in one write, the most distant peer's first, because its answer takes longest.
+// Beside reports of over jointReportBytes in all, the urgent messages to all peers leave first, in writes of their own.
+// It returns the bytes that the coding of reports has saved.
 func (n *Network) Send(messages ...Message) (savedBytes int) {
 	var claimed []*connection
+	reportBytes := 0
 	n.mutex.RLock()
 	for _, message := range messages {
 		kind := frameMessage
@@ -44,13 +47,16 @@ func (n *Network) Send(messages ...Message) (savedBytes int) {
 			}
 		}
 		if report != nil {
-			savedBytes += report.savedBytes
+			savedBytes, reportBytes = savedBytes+report.savedBytes, reportBytes+report.queuedBytes
 		}
 	}
 	n.mutex.RUnlock()
 	slices.SortFunc(claimed, func(a, b *connection) int { return cmp.Compare(b.sendOrder, a.sendOrder) })
+	if reportBytes > n.limits.jointReportBytes {
+		claimed = slices.DeleteFunc(claimed, func(c *connection) bool { return !c.flush(true) })
+	}
 	for _, c := range claimed {
-		c.flush()
+		c.flush(false)
 	}
 	n.trimQueues()
 	return savedBytes
@@ -139,7 +145,7 @@ func (c *connection) enqueue(f queuedFrame) (isClaimed bool) {
 // send queues and flushes one frame.
 func (c *connection) send(f frame) {
 	if c.enqueue(queuedFrame{frame: f}) {
-		c.flush()
+		c.flush(false)
 	}
 	c.network.trimQueues()
 }
@@ -150,23 +156,27 @@ type writeBuffers struct{ plaintext, ciphertext []byte }
 var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffers) }}
 
 // flush writes one batch without blocking, and leaves whatever remains to a goroutine.
-func (c *connection) flush() {
+// If isUrgentOnly, the batch has no bulk data, and the result is true if the caller still holds the claim and must call flush again.
+func (c *connection) flush(isUrgentOnly bool) (isClaimed bool) {
 	buffers := writeBufferPool.Get().(*writeBuffers)
 	now := getMonotonicTime()
-	c.encryptBatch(buffers, now)
+	c.encryptBatch(buffers, now, isUrgentOnly)
 	count, err := c.socket.tryWrite(buffers.ciphertext)
 	if err != nil {
 		c.close(err)
 	}
 	c.mutex.Lock()
-	isFinished := c.closeCause != nil || count == len(buffers.ciphertext) && c.releaseClaimIfEmpty()
+	isWritten := count == len(buffers.ciphertext)
+	isFinished := c.closeCause != nil || isWritten && c.releaseClaimIfEmpty()
 	c.queue.claimedAt = now
 	c.mutex.Unlock()
-	if isFinished {
+	isClaimed = isUrgentOnly && isWritten && !isFinished
+	if isFinished || isClaimed {
 		writeBufferPool.Put(buffers)
 	} else {
 		go c.drainQueue(buffers, count)
 	}
+	return isClaimed
 }
 
 func (c *connection) releaseClaimIfEmpty() bool {
@@ -196,16 +206,16 @@ func (c *connection) drainQueue(buffers *writeBuffers, offset int) {
 		if isFinished {
 			return
 		}
-		c.encryptBatch(buffers, getMonotonicTime())
+		c.encryptBatch(buffers, getMonotonicTime(), false)
 		offset = 0
 	}
 }
 
 // encryptBatch moves the next frames from the queue into buffers.ciphertext.
-func (c *connection) encryptBatch(buffers *writeBuffers, now time.Duration) {
+func (c *connection) encryptBatch(buffers *writeBuffers, now time.Duration, isUrgentOnly bool) {
 	plaintext, messageCount := buffers.plaintext[:0], uint64(0)
 	c.mutex.Lock()
-	for len(plaintext) < batchBytes {
+	for len(plaintext) < batchBytes && (!isUrgentOnly || c.queue.urgent.getLength() > 0) {
 		f, ok := c.queue.pop()
 		if !ok {
 			break

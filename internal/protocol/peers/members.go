@@ -67,6 +67,11 @@ func (m *Members) Measure() {
 	slices.SortStableFunc(m.ByDistance, func(a, b int) int { return cmp.Compare(m.Peers[a].MinRoundTrip, m.Peers[b].MinRoundTrip) })
 }
 
+// GetRevealUplinkTime returns timer.GetRevealUplinkTime for this committee.
+func (m *Members) GetRevealUplinkTime() time.Duration {
+	return timer.GetRevealUplinkTime(len(m.Peers), len(m.Committee.Pairs))
+}
+
 // GetRevealTransferTime returns Timing.GetRevealTransferTime for this committee.
 func (m *Members) GetRevealTransferTime() time.Duration {
 	return m.Timing.GetRevealTransferTime(len(m.Peers), len(m.Committee.Pairs))

@@ -136,6 +136,9 @@ func (r *Replica) freezeOrRepairEntries(h *height) {
 
 	r.clock.SetOnce(&h.startAt)
 	awaited := r.findAwaitedMembers(h)
+	if !h.pool.IsSeal() {
+		h.updateRevealsDue(awaited)
+	}
 	extraGrace := r.getExtraGrace(h, awaited)
 
 	// Announcers of a third include a timely honest member, whose set has every timely entry. The further entries of a

@@ -137,6 +137,7 @@ func (r *Replica) moveWindow(openCount int) {
 // openSlot returns the seal height of a new slot. It requires signing.State.CanOpenSlot.
 func (r *Replica) openSlot() *height {
 	h := r.newHeight(r.tip.SealHeight() + heightsPerRound*uint64(len(r.slots)))
+	h.transfer = &revealTransfer{senders: r.members.NewBitmap()}
 	r.slots = append(r.slots, &slot{seal: h})
 	r.startHeight(h, r.signing.OpenSlot(r.excludedMembers, h))
 	// The log may hold a commit of an earlier process.
@@ -152,9 +153,9 @@ func (r *Replica) enterPriceHeight(s *slot, seal *chain.Seal) {
 	h := r.newHeight(parent.number + 1)
 	h.round = seal.Round
 	h.sealStartAt = parent.startAt
-	h.dueAt = parent.revealedAt + r.members.GetRevealTransferTime()
-	// After a closure, missing reveals can be requested only now.
-	h.startAt = max(h.dueAt, r.clock.Now-r.members.Timing.MinGrace)
+	h.transfer = parent.transfer
+	r.startRevealTransfer(parent)
+	h.setRevealsDue(h.transfer.revealsDueAt)
 	if parent.router.IsDecisionPartlySent() {
 		h.sealDecision = wire.NewCertificateMessage(parent.number, parent.agreement.Decision().Message)
 	}

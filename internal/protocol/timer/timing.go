@@ -23,6 +23,7 @@ const (
 	leadPerMember = time.Millisecond
 	// priceTransferTime is one pair of a reveal, 57 bits, on the slowest supported link of 100 Mbit/s.
 	priceTransferTime = 570 * time.Nanosecond
+	byteTransferTime  = 80 * time.Nanosecond
 	// transferFactor covers the sender's link, the receiver's, and TCP's slow start.
 	transferFactor = 3
 	// withheldTransferCount transfer times let three flooded members spread the reveals of 99 that only they have received.
@@ -43,6 +44,10 @@ const (
 	viewsPerBackoff = 5
 	maxBackoffShift = 4
 )
+
+// MaxJointRevealBytes bounds the copies of a reveal that the driver may write together with the small messages of their step.
+// Above it, those messages must leave first.
+const MaxJointRevealBytes = 1 << 20
 
 // StalledUnitCount units are longer than the slowest round under attack.
 const StalledUnitCount = 20
@@ -142,7 +147,17 @@ func (t Timing) GetCutoff(sealDuration time.Duration) time.Duration {
 // GetRevealTransferTime returns how much longer than Margin every member needs to exchange its reveal with every other.
 // It is 32 ms for 120 members and 400 pairs.
 func (t Timing) GetRevealTransferTime(memberCount, pairCount int) time.Duration {
-	return max(transferFactor*priceTransferTime*time.Duration(memberCount*pairCount)-t.Margin, 0)
+	return max(transferFactor*GetRevealUplinkTime(memberCount, pairCount)-t.Margin, 0)
+}
+
+// GetRevealUplinkTime returns how long an uplink needs for one uncoded reveal to every member.
+func GetRevealUplinkTime(memberCount, pairCount int) time.Duration {
+	return priceTransferTime * time.Duration(memberCount*pairCount)
+}
+
+// GetCertificateTransferTime is GetRevealTransferTime for the certificate that precedes each reveal.
+func (t Timing) GetCertificateTransferTime() time.Duration {
+	return max(transferFactor*byteTransferTime*MaxJointRevealBytes-t.Margin, 0)
 }
 
 // GetWithheldTransferTime returns how long the voters may need to fetch the reveals that faulty members sent to one member each.
