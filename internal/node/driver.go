@@ -310,19 +310,20 @@ func encodeEnvelopes(envelopes []replica.Envelope) ([]p2p.Message, error) {
 			return nil, fmt.Errorf("encode a peer message: %w", err)
 		}
 		messages[index] = p2p.Message{To: envelope.To, Payload: payload, IsBulk: envelope.Message.IsBulk(),
-			ExpectsLargeReply: envelope.Message.ExpectsLargeReply(), ReportPairCount: countReportPairs(envelope)}
+			ExpectsLargeReply: envelope.Message.ExpectsLargeReply(), ReportPairCount: countReportPairs(envelope.Message),
+			// Only its author broadcasts a reveal. A relayed one would be a poor reference for the sender's next one.
+			IsReportCopy: len(envelope.To) < 2}
 	}
 	return messages, nil
 }
 
-// countReportPairs returns 0 unless envelope broadcasts a reveal, which only its author does. A relayed reveal has one
-// recipient, and would be a poor reference for the sender's next one. proto.Marshal puts the entry last.
-func countReportPairs(envelope replica.Envelope) int {
-	entry := envelope.Message.GetEntry()
-	if entry == nil || len(envelope.To) < 2 || wire.IsSealHeight(envelope.Message.GetHeight()) {
+// countReportPairs returns 0 unless message is a reveal. proto.Marshal puts the entry last.
+func countReportPairs(message *wire.Message) int {
+	entry := message.GetEntry()
+	if entry == nil || wire.IsSealHeight(message.GetHeight()) {
 		return 0
 	}
-	reveal, err := chain.DecodeReveal(entry)
+	reveal, err := chain.DecodeRevealInPlace(entry)
 	if err != nil {
 		return 0
 	}

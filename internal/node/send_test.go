@@ -13,17 +13,20 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-func TestOnlyABroadcastRevealIsCodedAsAReport(t *testing.T) {
+func TestOnlyABroadcastRevealBecomesTheReferenceOfTheCoding(t *testing.T) {
 	entry := (&chain.Reveal{Report: chain.NewExactReport([]chain.Price{1, 2, 3})}).Encode()
-	countPairs := func(message *wire.Message, recipientCount int) int {
-		return countReportPairs(replica.Envelope{To: make([]chain.MemberKey, recipientCount), Message: message})
-	}
 	message := wire.NewEntryMessage(2, entry)
 	message.Incarnation = 1
-	assert.Equal(t, 3, countPairs(message, 2))
-	assert.Zero(t, countPairs(message, 1))
-	assert.Zero(t, countPairs(wire.NewEntryMessage(1, entry), 2))
-	assert.Zero(t, countPairs(wire.NewEntryMessage(2, entry[1:]), 2))
+	assert.Equal(t, 3, countReportPairs(message))
+	assert.Zero(t, countReportPairs(wire.NewEntryMessage(1, entry)))
+	assert.Zero(t, countReportPairs(wire.NewEntryMessage(2, entry[1:])))
+
+	encoded, err := encodeEnvelopes([]replica.Envelope{
+		{To: make([]chain.MemberKey, 2), Message: message}, {To: make([]chain.MemberKey, 1), Message: message},
+	})
+	require.NoError(t, err)
+	assert.False(t, encoded[0].IsReportCopy)
+	assert.True(t, encoded[1].IsReportCopy)
 
 	payload, err := proto.Marshal(message)
 	require.NoError(t, err)

@@ -38,9 +38,13 @@ const (
 	// frameReportEnd replaces frameBulkEnd in a message that package reportcode has coded.
 	frameReportEnd
 	frameStandbyAddress
+	// frameReportCopyEnd is frameReportEnd for a message that does not become the reference.
+	frameReportCopyEnd
 )
 
-func (k frameKind) endsBulk() bool { return k == frameBulkEnd || k == frameReportEnd }
+func (k frameKind) endsBulk() bool { return k == frameBulkEnd || k.endsReport() }
+
+func (k frameKind) endsReport() bool { return k == frameReportEnd || k == frameReportCopyEnd }
 
 // readChunkBytes is the most that a peer can make the reader allocate without sending it.
 const readChunkBytes = 64 << 10
@@ -184,7 +188,7 @@ func (c *connection) readFrame(buffers *readBuffers, kind frameKind, size int) (
 		totalSize += len(buffers.bulk)
 	}
 	limit := c.getMessageLimit()
-	if isBulk && kind != frameReportEnd && (buffers.reply != nil || totalSize > limit && c.replyCredits.Load() > 0) {
+	if isBulk && !kind.endsReport() && (buffers.reply != nil || totalSize > limit && c.replyCredits.Load() > 0) {
 		return c.readReplyFrame(buffers, kind, size)
 	}
 	if totalSize > limit {
@@ -232,8 +236,8 @@ func (c *connection) deliver(kind frameKind, payload []byte) error {
 		c.network.config.Handler.Receive(c.peer, payload)
 		c.throttle.credit.addPause(startedAt, getMonotonicTime())
 		return nil
-	case frameReportEnd:
-		return c.deliverReport(payload)
+	case frameReportEnd, frameReportCopyEnd:
+		return c.deliverReport(kind, payload)
 	case framePing:
 		return c.answerPing(payload)
 	case framePong:

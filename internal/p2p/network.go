@@ -85,6 +85,8 @@ type Message struct {
 	// ReportPairCount is 0 unless Payload ends with a report of that many pairs. The message is then bulk, and travels
 	// as its differences from the last such message on each connection.
 	ReportPairCount int
+	// IsReportCopy means that later reports are not coded against this one, which may have another author.
+	IsReportCopy bool
 }
 
 // Network is one node's side of the mesh. Its methods are safe for concurrent use.

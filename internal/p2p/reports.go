@@ -8,7 +8,8 @@ import (
 type reportSender struct {
 	message *reportcode.Message
 	codings map[*reportcode.Message][]byte
-	// queuedBytes and savedBytes are sums over the recipients.
+	isCopy  bool
+	// queuedBytes and savedBytes are sums over the recipients. savedBytes omits copies, whose pacing also bounds the time to code them.
 	queuedBytes, savedBytes int
 }
 
@@ -20,6 +21,7 @@ func newReportSender(message Message) *reportSender {
 	return &reportSender{
 		message: &reportcode.Message{Payload: message.Payload, PairCount: message.ReportPairCount},
 		codings: map[*reportcode.Message][]byte{},
+		isCopy:  message.IsReportCopy,
 	}
 }
 
@@ -37,6 +39,9 @@ func (s *reportSender) enqueue(c *connection, isShared bool) (isClaimed bool) {
 	if len(coded) >= len(s.message.Payload) {
 		return c.enqueue(queuedFrame{frame{frameBulkEnd, s.message.Payload}, isShared})
 	}
+	if s.isCopy {
+		return c.enqueue(queuedFrame{frame{frameReportCopyEnd, coded}, isShared})
+	}
 	c.sentReport = s.message
 	s.savedBytes += len(s.message.Payload) - len(coded)
 	return c.enqueue(queuedFrame{frame{frameReportEnd, coded}, isShared})
@@ -45,11 +50,15 @@ func (s *reportSender) enqueue(c *connection, isShared bool) (isClaimed bool) {
 // noReport is the reference of a new connection.
 var noReport = new(reportcode.Message)
 
-// deliverReport decodes a message that ended with frameReportEnd. The size limit and the read rates apply to the decoded size.
-func (c *connection) deliverReport(coded []byte) (err error) {
+// deliverReport decodes a message that ended with a frame of kind. The size limit and the read rates apply to the decoded size.
+func (c *connection) deliverReport(kind frameKind, coded []byte) (err error) {
 	payload := payloadPool.Get().(*[]byte)
 	defer payloadPool.Put(payload)
-	if *payload, err = c.reportDecoder.Decode((*payload)[:0], coded, c.getMessageLimit()); err != nil {
+	decode := c.reportDecoder.Decode
+	if kind == frameReportCopyEnd {
+		decode = c.reportDecoder.DecodeCopy
+	}
+	if *payload, err = decode((*payload)[:0], coded, c.getMessageLimit()); err != nil {
 		return failureMalformed.wrap("%w", err)
 	}
 	c.expandedBytes = max(0, len(*payload)-len(coded))

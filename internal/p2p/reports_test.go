@@ -164,3 +164,23 @@ func TestUrgentMessagesToAllPeersPrecedeLargeReports(t *testing.T) {
 	require.Len(t, writeSizes, 4)
 	assert.Less(t, max(writeSizes[0], writeSizes[1]), 2*len(urgent.Payload))
 }
+
+func TestReportCopyIsCodedAndLeavesTheReference(t *testing.T) {
+	sender, receiver := startPair(t, withoutPings)
+	similar, unrelated, longer := newReportMessage(4000, 1, 1), newReportMessage(4000, 0, 1), newReportMessage(8000, 0, 1)
+	slices.Reverse(unrelated.Payload[:50+4*4000])
+	similar.IsReportCopy, unrelated.IsReportCopy, longer.IsReportCopy = true, true, true
+
+	for index, test := range []struct {
+		message Message
+		isSmall bool
+	}{
+		{newReportMessage(4000, 0, 1), false}, {similar, true}, {unrelated, false}, {longer, false}, {newReportMessage(4000, 2, 1), true},
+	} {
+		previousBytes := receiver.counters.receivedBytes.Load()
+		savedBytes := sender.Send(test.message)
+		require.Equal(t, test.message.Payload, receiver.waitForMessages(index + 1)[index])
+		assert.Equal(t, test.isSmall, receiver.counters.receivedBytes.Load()-previousBytes < 2000, "message %d", index)
+		assert.Equal(t, test.message.IsReportCopy, savedBytes == 0, "message %d", index)
+	}
+}

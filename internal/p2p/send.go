@@ -14,7 +14,7 @@ const batchBytes = 32 << 10
 // Send queues messages for their connected recipients and never blocks. Each peer's messages leave
 // in one write, the most distant peer's first, because its answer takes longest.
 // Beside reports of over jointReportBytes in all, the urgent messages to all peers leave first, in writes of their own.
-// It returns the bytes that the coding of reports has saved.
+// It returns the bytes that the coding has saved on reports that are no copies.
 func (n *Network) Send(messages ...Message) (savedBytes int) {
 	var claimed []*connection
 	reportBytes := 0

@@ -3,6 +3,7 @@
 package reportcode
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -87,6 +88,12 @@ func (d *Decoder) Decode(buffer, coded []byte, maxSize int) ([]byte, error) {
 		return buffer, err
 	}
 	return append(append(buffer, prefix...), d.report...), nil
+}
+
+// DecodeCopy is Decode for a message that does not become the reference.
+func (d *Decoder) DecodeCopy(buffer, coded []byte, maxSize int) ([]byte, error) {
+	temporary := Decoder{bytes.Clone(d.report)}
+	return temporary.Decode(buffer, coded, maxSize)
 }
 
 func (d *Decoder) updateReport(coded []byte, pairCount int) error {
