@@ -128,3 +128,10 @@ func TestTickBoundNeverFallsUnderAnyCommittee(t *testing.T) {
 	f.Observe(50, 21)
 	requireBound(TickBound{21, 0})
 }
+
+func TestThirdHasStartedBeforeAStampOnlyByItsAnswers(t *testing.T) {
+	f := startFence(20, 50)
+	f.receiveAnswers([2]uint64{20, 10}, [2]uint64{20, 15})
+	require.False(t, f.HasThirdStartedBefore(committee, 15))
+	require.True(t, f.HasThirdStartedBefore(committee, 16))
+}

@@ -34,6 +34,11 @@ func TestFirstRoundOfACommitteeLeavesNoGapWithoutARestart(t *testing.T) {
 	next := f.tip.MinRound()
 	require.False(t, f.LeavesGapAfterHandover(next))
 	require.False(t, f.commitReport(next+1))
+	require.False(t, f.state.OpenSlot(chain.NewBitmap(memberCount), f).LeavesGapAfterHandover(next+5), "the second slot")
+	base := f.stored[f.tip.Header.Height]
+	delete(f.stored, base.Header.Height)
+	require.Equal(t, NoRefusal, f.state.GetRefusal(), "an unreadable handover")
+	f.stored[base.Header.Height] = base
 
 	f.state.FenceLateHandover(next + 1)
 	require.Equal(t, RefusalLateHandover, f.state.GetRefusal())
@@ -72,4 +77,18 @@ func TestLoggedVoteForAHandoverCountsOnlyIfNoLaterRoundWasTicked(t *testing.T) {
 		require.Empty(t, next.ReleaseHandoverVotes())
 		require.Equal(t, header.Height, next.getEntry().Height)
 	}
+}
+
+func TestLoggedVoteForAnotherPriceBlockCountsAtOnce(t *testing.T) {
+	f := newFixture()
+	f.decideSeal()
+	f.enterPriceHeight()
+	for _, reveal := range f.others.Reveals[1:] {
+		_, _, _ = f.Pool.Add(reveal.Encode()) // The vote needs them.
+	}
+	require.True(t, f.Freeze(f.Pool.Members) && f.Agreement.Notarize(f.Agreement.Frozen().Hash))
+
+	next := f.restart()
+	next.enterPriceHeight()
+	require.True(t, next.Agreement.HasVoted(0, chain.Notarize))
 }
