@@ -67,6 +67,9 @@ func (m *Members) Measure() {
 	slices.SortStableFunc(m.ByDistance, func(a, b int) int { return cmp.Compare(m.Peers[a].MinRoundTrip, m.Peers[b].MinRoundTrip) })
 }
 
+// HasLargeReveals reports whether the uncoded copies of one reveal exceed timer.MaxJointRevealBytes.
+func (m *Members) HasLargeReveals() bool { return m.GetRevealTransferTime() > m.Timing.GetCertificateTransferTime() }
+
 // GetRevealUplinkTime returns timer.GetRevealUplinkTime for this committee.
 func (m *Members) GetRevealUplinkTime() time.Duration {
 	return timer.GetRevealUplinkTime(len(m.Peers), len(m.Committee.Pairs))

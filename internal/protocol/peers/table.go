@@ -46,6 +46,8 @@ type Peer struct {
 	ClockRequestAllowedAt time.Duration
 	// CurrentStatusAt is the arrival of Status if that named a recent height, or 0. StatusPolledAt is the last request for one.
 	CurrentStatusAt, StatusPolledAt time.Duration
+	// AwaitsReveals means that the own open reveals are repeated at its next status.
+	AwaitsReveals bool
 	// Buffered holds its messages for the next heights.
 	Buffered     []*wire.Message
 	BufferedSize int

@@ -67,6 +67,10 @@ func (r *Replica) hasSigningStatusChanged() bool {
 func (r *Replica) receiveStatus(p *peers.Peer, message *wire.Message) {
 	p.Status = message.GetStatus()
 	r.recordClockReading(p, p.Status.GetWallTimeMs())
+	if p.AwaitsReveals && !p.Status.GetIsPassive() {
+		r.repeatReveals(p, message.GetHeight())
+	}
+	p.AwaitsReveals = false
 	// Across incarnations, only a dropped handover is a fork.
 	if message.GetIncarnation() == r.tip.Incarnation || r.tip.Header.IsHandover() {
 		r.syncClient.ProbeFork(r.members, p, message, r.tip.Header)

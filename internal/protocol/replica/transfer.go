@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -54,9 +53,4 @@ func (h *height) setRevealsDue(dueAt time.Duration) {
 	h.dueAt = dueAt
 	// After a closure, missing reveals can be requested only once the seal is final.
 	h.startAt = max(dueAt, h.enteredAt-h.members.Timing.MinGrace)
-}
-
-// hasSentReveal reports whether h is a price height whose own reveal has left on the present connection to p, which loses none.
-func (h *height) hasSentReveal(p *peers.Peer) bool {
-	return !h.pool.IsSeal() && p.ConnectedAt < h.transfer.sentAt
 }

@@ -24,7 +24,8 @@ func newLargestRevealsConfig() *sim.Config {
 func TestLargeRevealsAreNotAwaitedFromASilentMember(t *testing.T) {
 	t.Parallel()
 	config := newLargestRevealsConfig()
-	config.Faults = []sim.Fault{{At: scenarios.Period + 5*time.Millisecond, Duration: 3 * time.Second, Nodes: []int{7}, Effect: sim.Pause{}}}
+	const pauseAt = scenarios.Period + 5*time.Millisecond
+	config.Faults = []sim.Fault{{At: pauseAt, Duration: 3 * time.Second, Nodes: []int{7}, Effect: sim.Pause{}}}
 
 	published := scenarios.RunAttack(t, config).FindRound(1)
 	require.True(t, published.Round.Header.Sealed.Has(7))
@@ -86,5 +87,35 @@ func TestStateRequestsRepeatNoRevealOfALaterRound(t *testing.T) {
 	require.GreaterOrEqual(t, requestCount, memberCount*(memberCount-1))
 	for sent, count := range copyCounts {
 		require.Equal(t, 1, count, "copies of %+v", sent)
+	}
+}
+
+// Node 3 restarts or is cut off just before the reveals, and has new connections before the price votes arrive.
+func TestLargeRevealsAreRepeatedOnceAndOnlyToAVotingMember(t *testing.T) {
+	t.Parallel()
+	const node = 3
+	for name, test := range map[string]struct {
+		effect        sim.Effect
+		expectedCount int
+	}{"restart": {sim.Crash{}, 0}, "partition": {sim.Partition{}, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const faultAt, faultDuration = scenarios.Period + 25*time.Millisecond, 100 * time.Millisecond
+			config := newLargestRevealsConfig()
+			config.Faults = []sim.Fault{{At: faultAt, Duration: faultDuration, Nodes: []int{node}, Effect: test.effect}}
+			copyCount := 0
+			config.Intercept = func(packet sim.Packet) time.Duration {
+				isRepeated := packet.Message.Height == 2 && packet.SentAt > faultAt+faultDuration
+				if isRepeated && packet.From == 0 && packet.To == node && scenarios.IsRevealOf(0, packet.Message) {
+					copyCount++
+				}
+				if packet.Message.Height == 2 && packet.Message.GetVote() != nil {
+					return 300 * time.Millisecond
+				}
+				return 0
+			}
+			scenarios.RunAttack(t, config)
+			assert.Equal(t, test.expectedCount, copyCount)
+		})
 	}
 }
