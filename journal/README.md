@@ -55,6 +55,7 @@ Each file records one design decision: the problem, every option with its number
 - [Relays and implied ticks](relays.md)
 - [Relays for a leader's reveals](relayed-reveals.md)
 - [Coding reveals as differences](reveal-coding.md)
+- [Rounds of 4,000 pairs and more](wide-rounds.md)
 - [What a flood costs an honest validator](flood.md)
 - [Bounding the pairings of one step](pairing-budget.md)
 - [CPU between rounds, and memory under floods](cpu.md)

@@ -750,3 +750,5 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP601](bugs/OP601-restored-validator-does-not-vote.md) | A restored validator whose checkpoint was an orphan did not vote | fixed | `TestNeededValidatorVotesBelowItsDroppedCheckpoint`, `TestRestoreFollowsARestartThatHasDroppedTheCheckpoint` (`internal/node`) |
 | [SC3](bugs/SC3-catch-up-delays-everyone.md) | A catch-up of a fifth of the members at 4,000 pairs delayed every round | fixed | `TestMembersThatMissedLargeRoundsCountAgainBeforeFetchingThem` (`internal/protocol/scenarios/sync`) |
 | [OP400](bugs/SC3-catch-up-delays-everyone.md) | A standby fetched each round's uncoded reveals, up to 16 Mbit/s at a period of 1 s | fixed | `TestNewestTranscriptIsOmittedIfItExceedsItsShareOfThePeriod` (`internal/protocol/blocksync`) |
+| [CO830](bugs/CO830-state-answers-repeat-reveals.md) | Answers to state requests repeated all open reveals, which collapsed a network of 16,384 pairs | fixed | `TestStateRequestsRepeatNoRevealOfALaterRound` (`internal/protocol/scenarios/load`) |
+| [CO831](bugs/CO830-state-answers-repeat-reveals.md) | A restarted member got each open reveal up to three times | fixed | `TestLargeRevealsAreRepeatedOnceAndOnlyToAVotingMember` (`internal/protocol/scenarios/load`) |
