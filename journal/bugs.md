@@ -13,7 +13,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [CL305](go-sdk-layers.md) | The last price of a pair that was delisted in format 1 is expensive | open. It loads every committee of version 1: 53 requests and 2.8 MB for 50 committees of 120 members. | `TestCostOfAReadIsIndependentOfTheLengthOfHistory` (`client`) |
 | [CO120](bugs/CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/protocol/scenarios/inclusion`) |
 | [CO300](overlap.md) | One Byzantine member of 5% slows a LAN | open. Each wait for a withheld entry lasts one unit, which has a floor of 220 ms. | None yet |
-| [CO312](bugs/CO312-waits-before-an-epoch-boundary.md) | Waits before each epoch boundary add up | partly fixed. Waits for commits no longer build a backlog. The last sample of an epoch can still be late. | `TestWaitsForCommitsBuildNoBacklogInShortEpochs`, and the expected failure `TestKnownEpochBoundaryDelaysASample` (`internal/protocol/scenarios/pacing`) |
+| [CO312](bugs/CO312-waits-before-an-epoch-boundary.md) | Waits before each epoch boundary add up | partly fixed. In an epoch of fewer than two windows (10 s), the last sample is still late if reveals take over half of the epoch. | `TestEpochBoundariesDelayNoSample`, `TestWaitsForCommitsBuildNoBacklogInShortEpochs`, and the expected failure `TestKnownBoundariesOfShortEpochsDelaySamples` (`internal/protocol/scenarios/pacing`) |
 | [CO313](catch-up-without-rounds.md#what-remains) | A lagging node stays behind | partly fixed. Validators and gateways continue after any rounds and restarts that every honest disk has lost. By reading, a gateway still waits if it keeps none of its rounds, and two cases of validators need a further restart or a crash during the jump. | `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`), `TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost` (`internal/gateway`) |
 | [CO314](pacing-clock.md) | Late rounds at short periods | open. About one random seed in 1,500 with 5 members fails at 1 s or 500 ms: by KP15, by backlogs after a recovery, or by a fence that [outlasts a stall by a window](costs-of-a-start.md#the-untraced-seed-of-co314). | `oracle-sim trace 90227 --members 5 --period 1s` at efba6887, and `oracle-sim trace 6301233 --members 4 --period 500ms`, where clocks 29 s apart beside a faulty member unprice a round |
 | [CO316](cpu-per-round.md) | Rounds of 4,000 pairs back up on a saturated machine (also SC4) | partly fixed. With [packed reveals](reveals-on-disk.md), 120 validators of 4,000 pairs at 1 s keep up on one shared disk. A backlog still does not drain while an overload lasts. | `TestValidatorsThatStartTogetherSaveInDifferentRounds` (`internal/feed`), `TestPackedRevealsAreRestoredFromTheLogAndTheTranscript` (`internal/node`) |

@@ -127,6 +127,10 @@ func (h *Height) Commit(round uint64, report chain.Reveal) bool {
 		return false
 	}
 
+	// MayHandOver relies on this. An approval beside a pending change schedules nothing.
+	if h.state.tip.PendingCommitteeHash().IsZero() && !IsSchedulingRound(h.tip.Genesis, round) {
+		report.Approvals = nil
+	}
 	report.Member = h.self
 	h.state.config.ReadRandom(report.Salt[:])
 	// A round's timestamp is the median of these times. The cap keeps late samples from lending theirs to

@@ -104,7 +104,7 @@ func (s *State) MayHandOver(h *Height, round uint64) bool {
 		return true
 	}
 	return slices.ContainsFunc(s.slots[:slices.Index(s.slots, h)], func(earlier *Height) bool {
-		maySchedule := earlier.price == nil || earlier.price.Pool.CanApprove()
+		maySchedule := IsSchedulingRound(s.tip.Genesis, earlier.GetRound()) && (earlier.price == nil || earlier.price.Pool.CanApprove())
 		return maySchedule && round+1 >= s.tip.Genesis.ActivationRound(earlier.GetRound())
 	})
 }

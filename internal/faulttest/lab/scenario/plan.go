@@ -11,6 +11,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/topology"
+	"github.com/pico-markets/oracle/internal/protocol/signing"
 )
 
 // Forever is the end of a fault without a duration. It leaves room for adding margins.
@@ -272,6 +273,9 @@ func (p *Plan) planRotation(o *Occurrence, current *Committee) error {
 	}
 	schedule := chain.Genesis{PeriodMs: p.Network.Period.Milliseconds(), EpochRounds: uint64(p.Network.EpochRounds)}
 	approvalRound := max(current.FirstRound, int(o.Start/p.Network.Period.Duration)+1)
+	for !signing.IsSchedulingRound(&schedule, uint64(approvalRound)) {
+		approvalRound++
+	}
 	next := &Committee{Members: slices.Clone(current.Members), Weights: slices.Clone(current.Weights),
 		FirstRound: int(schedule.ActivationRound(uint64(approvalRound)))}
 	for _, node := range o.Nodes {

@@ -69,11 +69,11 @@ func TestRoundsReturnToTheirScheduleAfterAHandoverFromSlowClocks(t *testing.T) {
 	require.InDelta(t, 0, (result.FindRound(45).SampledAt - config.GetSampleTime(45)).Milliseconds(), 50)
 }
 
-// No slot may wait for earlier reveals at an epoch boundary, although those of round 42 take three periods.
-func TestKnownEpochBoundaryDelaysASample(t *testing.T) {
-	t.Parallel()
+// findMaxSampleDelay has an epoch that ends with round 44. The reveals of round 42 take three periods.
+func findMaxSampleDelay(t *testing.T, epochRounds uint64) (maxDelay time.Duration) {
+	t.Helper()
 	config := newOverlapConfig(7, 500*time.Millisecond, 50)
-	config.EpochRounds, config.Liveness = 22, sim.LivenessNone
+	config.EpochRounds, config.Liveness = epochRounds, sim.LivenessNone
 	config.Intercept = func(packet sim.Packet) time.Duration {
 		if heldUntil := config.GetSampleTime(45); packet.Class == sim.ClassReveal && packet.SentAt > config.GetSampleTime(42) {
 			return max(heldUntil-packet.SentAt, 0)
@@ -82,12 +82,46 @@ func TestKnownEpochBoundaryDelaysASample(t *testing.T) {
 	}
 	result := scenarios.RunAttack(t, config)
 	scenarios.RequirePricedRounds(t, result, 20, config.Rounds)
-	var maxDelay time.Duration
 	for round := uint64(20); round <= config.Rounds; round++ {
 		maxDelay = max(maxDelay, result.FindRound(round).SampledAt-config.GetSampleTime(round))
 	}
+	return maxDelay
+}
+
+func TestEpochBoundariesDelayNoSample(t *testing.T) {
+	t.Parallel()
+	require.Less(t, findMaxSampleDelay(t, 22), 100*time.Millisecond)
+}
+
+func TestKnownBoundariesOfShortEpochsDelaySamples(t *testing.T) {
+	t.Parallel()
+	maxDelay := findMaxSampleDelay(t, 4)
 	knownbug.ExpectAtMost(t, "CO312", "the highest delay of a sample", maxDelay, 600*time.Millisecond)
 	knownbug.ExpectFailure(t, "CO312", scenarios.CheckDuration("the delay of a sample", maxDelay, 100*time.Millisecond))
+}
+
+// The operators approve just before each of the last rounds of an epoch, and every reveal takes over a period.
+func TestApprovalAtTheEndOfAnEpochHandsOverInTheNext(t *testing.T) {
+	t.Parallel()
+	const epochRounds, windowSize = 20, 5
+	for round := uint64(epochRounds - windowSize - 1); round <= epochRounds; round++ {
+		config := newRotation(4, 1, time.Second, time.Duration(round)*time.Second-100*time.Millisecond, 2*epochRounds+6)
+		config.EpochRounds, config.Liveness = epochRounds, sim.LivenessNone
+		// The new member must follow the chain before a report lists its committee.
+		config.Faults = append(config.Faults, sim.Fault{At: time.Second, Nodes: []int{0, 4}, Effect: sim.Approve{Committee: 1}})
+		config.Intercept = func(packet sim.Packet) time.Duration {
+			if packet.Class == sim.ClassReveal && packet.SentAt > 10*time.Second {
+				return 1500 * time.Millisecond
+			}
+			return 0
+		}
+		expectedRound := uint64(epochRounds)
+		if round > epochRounds-windowSize {
+			expectedRound += epochRounds
+		}
+		handover := scenarios.FindHandover(t, scenarios.RunAttack(t, config))
+		require.Equal(t, expectedRound, handover.Round.Header.Round, "approved before round %d", round)
+	}
 }
 
 // 400 pairs, five regions, links of 100 Mbit/s and modeled CPU costs.
