@@ -51,7 +51,12 @@ func (p *Pacemaker) findFrozenViewEnd() (endAt time.Duration, isKnown bool) {
 	if !canBeNotarized && p.getUnion().Contains(expected) {
 		return p.Members.Clock.Now, true
 	}
-	return p.slowAt + p.Members.Timing.Announcement, true
+	// Regions freeze up to one delay apart. Members that left at different times would see different announcements and notarizations.
+	endAt = p.slowAt + p.Members.Timing.Unit
+	if sentAt, isKnown := p.Exchange.FindMedianAnnouncementTime(); isKnown {
+		endAt = min(endAt, sentAt+p.Members.Timing.Announcement)
+	}
+	return endAt, true
 }
 
 func (p *Pacemaker) getUnion() chain.Bitmap {

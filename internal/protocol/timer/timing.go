@@ -80,7 +80,7 @@ type Timing struct {
 	// FastPathMargin runs from the end of the grace interval to the slow path. It is zero unless sending
 	// every vote to every member takes longer than a round trip.
 	FastPathMargin time.Duration
-	// Announcement runs from the start of the slow path until the announcements of the timely members have usually arrived.
+	// Announcement runs from the median announcement until the announcements and votes of the timely members have usually arrived.
 	Announcement time.Duration
 	// Union runs from the latest possible freeze to the end of the union view. It lets the first leader collect the frozen
 	// sets, and every attacked height waits for it. Usually the freeze is 110 ms earlier, which leaves time for both votes.
@@ -126,8 +126,8 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 		Margin:          margin,
 		MinGrace:        unit / 2,
 		FastPathMargin:  max(leadPerMember*members-unit, 0),
-		Announcement:    11 * unit / 16,
-		Union:           9 * unit / 8,
+		Announcement:    13 * unit / 16,
+		Union:           19 * unit / 16,
 		Cutoff:          max(5*deadline/12, 4*unit),
 		Budget:          max(deadline/2, chain.MinDeadline),
 		Overdue:         unit / 2,
