@@ -69,6 +69,18 @@ func (p *Pacemaker) getCollectionEnd(view uint32) time.Duration {
 	return min(p.latestFreezeAt, p.slowAt+timing.MaxGrace-timing.Grace) + p.getViewTiming(view).Collection
 }
 
+// estimateLeaderStart returns when the leader of view ends its collection, less one delay. A member that has left the fast path
+// long before its leader, as after a tick that only the others have lost, would otherwise nullify before the proposal.
+func (p *Pacemaker) estimateLeaderStart(view uint32) time.Duration {
+	timing := p.Members.Timing
+	announcedAt := p.Exchange.GetAnnouncementTime(p.findLeader(view))
+	// Later views start with their certificates, and a late announcement must not extend each faulty leader's.
+	if announcedAt == 0 || view > FirstLedView {
+		return 0
+	}
+	return announcedAt + timing.MaxGrace - timing.Grace + p.getViewTiming(view).Collection - timing.Overdue
+}
+
 // holdsEveryReveal reports whether this member's price block contains every frozen set, announced or not.
 // It also requires a quorum's announcements, which show what each voter lacks.
 func (p *Pacemaker) holdsEveryReveal() bool {

@@ -113,3 +113,25 @@ func TestNullifyVoteOfANeededMemberEndsTheViewBesideExcludedMembers(t *testing.T
 	require.NotZero(t, nullifiedAt[1])
 	require.InDelta(t, nullifiedAt[1]+uniformDelay, nullifiedAt[0], float64(uniformDelay/2))
 }
+
+// Only node 1 gets the ticks of round 3 in time, so it leaves the fast path long before the leader, which waits for the set of node 9.
+func TestMemberThatPrecedesTheLeaderAwaitsItsProposal(t *testing.T) {
+	t.Parallel()
+	config, s := newSplitSealAttack(true, true)
+	config.Rounds = 3
+	isDelivered, intercept := s.IsDelivered, config.Intercept
+	s.IsDelivered = func(from, to int, message *wire.Message) bool {
+		return isDelivered(from, to, message) || from == 9 && scenarios.IsCommitOf(from, message)
+	}
+	config.Intercept = func(p sim.Packet) time.Duration {
+		switch {
+		case p.From == 9 && p.Class == sim.ClassNotarize:
+			return sim.Drop
+		case p.Message.GetStatus().GetTick() == config.Rounds && p.To != 1:
+			return 250 * time.Millisecond
+		default:
+			return intercept(p)
+		}
+	}
+	require.EqualValues(t, pacemaker.FirstLedView, scenarios.RunAttack(t, config).FindRound(config.Rounds).SealView)
+}
