@@ -22,6 +22,8 @@ type History struct {
 	ledRounds leakyBucket
 	// wasPriceLed is wasLed of the previous price height.
 	wasPriceLed bool
+	// isPriceAttacked means that the previous price height needed a leader, and either the one before it did, or a reveal was withheld.
+	isPriceAttacked bool
 }
 
 // skipsUnion reports whether unionView has failed so often that members leave it without a vote.
@@ -41,14 +43,18 @@ func (h History) MoveTo(previous, next *chain.Committee) History {
 }
 
 // ExpectsLeader reports whether the next price height will probably need a leader, and so should not wait for its parent.
-func (h History) ExpectsLeader() bool { return h.skipsUnion() || h.wasPriceLed }
+func (h History) ExpectsLeader() bool { return h.skipsUnion() || h.isPriceAttacked }
 
 // GetNextHistory returns the History of the next height, at the moment when this one is decided in decidedView.
 func (p *Pacemaker) GetNextHistory(decidedView uint32) History {
 	next := History{previousLeaders: p.choosePreviousLeaders(decidedView), wasLed: p.wasLed(decidedView), ledRounds: p.History.ledRounds}
-	next.wasPriceLed = next.wasLed
 	if wire.IsSealHeight(p.Height) {
-		next.wasPriceLed = p.History.wasPriceLed
+		next.wasPriceLed, next.isPriceAttacked = p.History.wasPriceLed, p.History.isPriceAttacked
+	} else {
+		// Late reveals would have completed every set by the parent. Counting such a height would make each later one freeze early too.
+		isWithheld := p.isAnyRevealWithheld()
+		next.wasLed = next.wasLed && (isWithheld || !p.isAheadOfParent)
+		next.wasPriceLed, next.isPriceAttacked = next.wasLed, next.wasLed && (isWithheld || p.History.wasPriceLed)
 	}
 	switch {
 	case p.Height%skipWindow == 0:
@@ -60,6 +66,11 @@ func (p *Pacemaker) GetNextHistory(decidedView uint32) History {
 		next.ledRounds = next.ledRounds.record(p.History.wasLed && next.wasLed, 1)
 	}
 	return next
+}
+
+// isAnyRevealWithheld reports whether this member has got a reveal only from other members than its author.
+func (p *Pacemaker) isAnyRevealWithheld() bool {
+	return !p.Exchange.DirectSenders.Contains(p.Pool.Members.Intersect(p.Members.Others))
 }
 
 // wasLed also counts an earlier view's finalization that faulty members have withheld during FirstLedView.

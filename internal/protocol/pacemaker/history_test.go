@@ -50,6 +50,25 @@ func TestOneLedHeightBesideAnExcludedMemberSkipsTheUnion(t *testing.T) {
 	require.True(t, p.GetNextHistory(FirstLedView).skipsUnion())
 }
 
+// A height that froze before its parent has lost the fast path, so its need for a leader must not make the next one freeze early.
+func TestOnlyWithheldRevealsSustainFreezesBeforeTheParent(t *testing.T) {
+	for name, test := range map[string]struct{ wasPriceLed, isAheadOfParent, isWithheld, expected bool }{
+		"one led height":              {false, false, false, false},
+		"two led heights":             {true, false, false, true},
+		"a withheld reveal":           {false, false, true, true},
+		"late reveals, frozen early":  {true, true, false, false},
+		"a withheld one, also frozen": {true, true, true, true},
+	} {
+		p := newTestPacemaker(History{wasPriceLed: test.wasPriceLed})
+		p.Height, p.isAheadOfParent = 2, test.isAheadOfParent
+		p.Pool.Members.Set(1)
+		if !test.isWithheld {
+			p.Exchange.DirectSenders.Set(1)
+		}
+		require.Equal(t, test.expected, p.GetNextHistory(FirstLedView).ExpectsLeader(), name)
+	}
+}
+
 func TestHistoryFollowsItsLeadersToTheNextCommittee(t *testing.T) {
 	previous := getTestCommittee()
 	document := previous.CommitteeDocument

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/broadcast"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
 	"github.com/pico-markets/oracle/internal/protocol/timer"
@@ -21,7 +22,9 @@ func newTestPacemaker(history History, leaders ...int) *Pacemaker {
 	committee := getTestCommittee()
 	clock := &timer.Clock{Now: time.Second}
 	members := peers.NewTable(clock, nil).NewMembers(committee, committee.Members[0].PublicKey, 30*time.Second)
-	p := New(Config{Members: members, History: history, Pool: new(pool.Pool), ExcludedMembers: members.NewBitmap()})
+	entries := &pool.Pool{Members: members.NewBitmap()}
+	exchange := broadcast.NewExchange(members, entries, 0, nil)
+	p := New(Config{Members: members, History: history, Pool: entries, Exchange: exchange, ExcludedMembers: members.NewBitmap()})
 	for offset, leader := range leaders {
 		p.views[uint32(FirstLedView+offset)] = &viewState{election: election{winner: leader}, startAt: clock.Now}
 		p.proposals[leader].view = uint32(FirstLedView + offset)

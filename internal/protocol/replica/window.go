@@ -116,8 +116,9 @@ func (r *Replica) advanceHeight(h *height) *pool.Block {
 // shouldFreezeBeforeParent reports whether the price height h will probably need a leader, whose views can then run beside the
 // earlier heights. Otherwise the later freeze is better: it lets late reveals arrive everywhere, and needs no announcements.
 func (r *Replica) shouldFreezeBeforeParent(h *height) bool {
-	isFirstLed := !r.current.pool.IsSeal() && r.current.agreement.View() >= pacemaker.FirstLedView
-	return r.leaderHistory.ExpectsLeader() || isFirstLed || h.exchange.HasTimelyAnnouncer()
+	first := r.current
+	hasLeaderFailed := !first.pool.IsSeal() && first.agreement.View() > pacemaker.FirstLedView && first.agreement.Notarization() == nil
+	return r.leaderHistory.ExpectsLeader() || hasLeaderFailed || h.exchange.HasTimelyAnnouncer()
 }
 
 // moveWindow follows the tip. It keeps the newest openCount slots.
