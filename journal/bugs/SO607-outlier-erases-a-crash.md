@@ -1,13 +1,36 @@
 # SO607: one outlier erased a crash that the validators had already seen
 
-- **State:** partly fixed. Frequent outliers of the only vendor that is not frozen can still hide a move from the bounds, in 7 of 124,290 random reports.
+- **State:** partly fixed. An outlier that returns to the old price after one right book still hides that move, in 1 of 93,154 random reports.
 - **Found by:** an independent tester (a model), on the real programs
-- **Test:** `TestOutlierErasesNoEarlierMoveOfItsVendor`, and the expected failure `TestKnownFrequentOutliersBesideFrozenVendorsHideAMove` (`internal/feed`)
+- **Test:** `TestOutlierErasesNoEarlierMoveOfItsVendor`, `TestFrequentOutliersBesideFrozenVendorsHideNoMove`, and the expected failure `TestKnownOutlierThatUndoesAMoveHidesIt` (`internal/feed`)
 
 Two vendors froze, and the third showed a fall of 20% and then an outlier. 314.31 was firm for 251.16.
 
 Quotes were widened only toward the present book of the other vendor. They now cover its earlier moves too, without single spikes (rule 1b).
 
-**What stays open.** If the only vendor that follows the market sends frequent outliers, its one right book can look like the spike, or three equal outliers like a move. On 16,000 new seeds of `TestBoundsContainTheMarketUnderCombinedFaults`, with outliers in 5% or 20% of the quotes, 7 of 124,290 reports had bounds that missed the market. None was firm, and they were not traced one by one. Covering every spike should close it, but left 89% of the results bounded instead of 96% in the prototype.
+[The sound price rules](../sound-price-rules.md) have the costs of that rule.
 
-[The sound price rules](../sound-price-rules.md) have the measured costs.
+## Frequent outliers
+
+`TestBoundsContainTheMarketUnderCombinedFaults` still found missed bounds, 2 in 124,346 reports (seeds 2000 to 17999). The guess had been that a right book looks like a spike. Those two and the pinned seed 1758 had another cause.
+A quote covered the other vendor's earlier books only by their distance from its book at the quote's date. That book was an outlier (1758), or the date was that of the quote's own outlier (2976, 5046).
+The rules already distrusted such a date for the present book, and now do so for the earlier ones: a quote that covers the one entirely covers the others too.
+
+Firm / bounded shares in percent, for 120 members that share three vendors, at real update rates (seeds 997001 to 997003, [the measurement](../variants/rule-costs.patch)):
+
+| Scenario | Before | After | With [the last spike](../variants/cover-the-last-spike.patch) |
+|---|---|---|---|
+| A crash | 85.9 / 99.8 | The same | The same |
+| One vendor 3% wrong | 63.1 / 99.3 | The same | The same |
+| 5% outliers by 10 | 79.1 / 95.8 | The same | The same |
+| 5% outliers by 1.5 | 78.4 / 95.2 | The same | 77.4 / 94.0 |
+| 5% outliers by 1.02 | Not run | 78.4 / 99.7 | 77.4 / 99.7 |
+| Noise of 1 to 3% in every quote | 19.6 / 79.2 | 19.6 / 74.1 | 19.6 / 73.5 |
+
+**What stays open.** On 12,000 new seeds (from 20000), 1 of 93,154 reports missed the market, and it was firm: the right vendor showed a fall of 3% in one book, and then an outlier of 3% upward. The code before this fix has it too.
+A single outlier beside quiet books is the same input.
+
+| Option | Result |
+|---|---|
+| Cover every spike of up to 4% until the quiet books' next orders | Fixes that seed. 71.7% are firm beside outliers by 1.02, and two tests of firm prices fail |
+| [Cover a spike of up to a factor of 3 until its vendor's next order](../variants/cover-the-last-spike.patch) | Fixes that seed, at the costs above. `TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced` then has 18 abstentions beside 50% outliers, and allows 5. Its model of a safe price has this bug, and must be replaced first |
