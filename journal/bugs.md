@@ -47,7 +47,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SO280](bugs/SO280-fewer-firm-reports.md) | Fewer reports are firm than under the vote | open. One validator has 83% firm reports instead of 87% with three healthy vendors, and 96.7% instead of 97.9% with five. | `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`), with expected failures |
 | [SO283](bugs/SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`) |
 | [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`) |
-| [SO607](bugs/SO607-outlier-erases-a-crash.md) | One outlier erased a crash that the validators had already seen | partly fixed. Frequent outliers of the only vendor that is not frozen can still hide a move from the bounds, in 7 of 124,290 random reports. | `TestOutlierErasesNoEarlierMoveOfItsVendor`, and the expected failure `TestKnownFrequentOutliersBesideFrozenVendorsHideAMove` (`internal/feed`) |
+| [SO607](bugs/SO607-outlier-erases-a-crash.md) | One outlier erased a crash that the validators had already seen | partly fixed. An outlier that returns to the old price after one right book still hides that move, in 1 of 93,154 random reports. | `TestOutlierErasesNoEarlierMoveOfItsVendor`, `TestFrequentOutliersBesideFrozenVendorsHideNoMove`, and the expected failure `TestKnownOutlierThatUndoesAMoveHidesIt` (`internal/feed`) |
 | [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | partly fixed. Slow polls and stalled streams now give bounds. A sample that falls back to an earlier poll of a fast source still misses the start of a fall. | `TestBoundsOfSlowPollsContainTheStartOfAFall`, `TestBoundsOfABusyHostContainTheStartOfAFall`, and the expected failure `TestKnownEarlySampleMissesTheStartOfAFall` (`internal/feed`) |
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | partly fixed. A reachable gateway or non-member now prevents it. Without one, an unreviewed proof says that no rule keeps both Agreement and Deadline | `TestGatewayKeepsOldDisksWithSlowClocksFromSigningARoundAgain` (`internal/protocol/replica`), and the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
@@ -61,7 +61,6 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SO282](bugs/SO282-lying-third-widens-bounds.md) | A lying third beside a few abstentions leaves no usable bounds | open. A report that neither estimates nor objects needs a new signed format. Omitting the reach to a quorum's estimates beside a quorum of narrow bounds was not tried. | `TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers` (`chain`) |
 | [CL120](bugs/CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | partly fixed. The client waits for other endpoints for only 0.5% of the checkpoint's age, from 500 ms, so a slower honest endpoint comes too late. Without any honest endpoint, it is an assumption. | `TestStaleCheckpointHidesNoRetirement` (`client`), `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`) |
 | [SO211](bugs/SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | partly fixed. Two vendors that are frozen behind 9 or more replicas each still set a firm price after a start without history. | `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks` (`internal/feed`) |
-| [SO281](bugs/SO281-same-dispersed-vendors.md) | Dispersed venues gave a firm price 62 bps off | partly fixed. While venues are dispersed, narrow books that all overlap on one side of the market still give a firm price. | `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice` (`internal/feed`) |
 | [CL312](review-history-proofs.md) | A gateway stores past rounds that retired keys have forged | partly fixed. It remains for committees that retired in format 1. The SDKs refuse those rounds, but a reader of plain JSON gets them. | `TestRetiredKeysCannotForgeAPastRoundOfACatchUp`, `TestForgedHandoverRaisesTheAlarmInsteadOfStallingACatchUp` (`internal/gateway`) |
 | [KE18](bugs/KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term, and forged rounds of it | partly fixed. In format 2, past rounds and bundles need a proof under unretired keys. In format 1, an offline audit accepts retired keys. | `TestRetiredKeysCannotForgeABundle` (`client`), `TestRetiredKeysCannotForgeHistoryOfTheirTerm` (`client`) |
 | [KE15](bugs/KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | partly fixed. In format 2, an endpoint without a proof of descent serves no price. In format 1, the SDKs can still miss a fork. | `TestOtherBranchServesNoPriceWithoutItsProof` (`client`) |
@@ -657,6 +656,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SO610](bugs/SO610-estimate-stays-at-the-frozen-price.md) | Members that had seen a crash still estimated the frozen price | fixed | `TestEstimateFollowsAMoveThatNoLaterOrderRefutes` (`internal/feed`) |
 | [SO750](bugs/SO750-short-stall-unprices-quiet-pairs.md) | A lull of 5 s between two samples removed the estimate of every quiet pair | fixed | `TestLullOfBusyPairsLeavesAQuietPairPriced` (`internal/feed`) |
 | [SO605](bugs/SO605-restart-forgets-the-right-vendor.md) | After a graceful restart, frozen vendors set a firm price until the right vendor's first message | fixed | `TestFrozenBooksSetNoPriceAfterAGapInTheRightStream`, `TestBulkTickerDecidesWhetherAShortGapHidesAMove` (`internal/feed`) |
+| [SO281](bugs/SO281-same-dispersed-vendors.md) | Dispersed venues gave a firm price 62 bps off | fixed | `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestTwoOfThreeVendorsShowADispersion` (`internal/feed`) |
 | [SO751](bugs/SO751-reconnection-unprices-quiet-pairs.md) | Each reconnection without snapshots removed the estimate of quiet pairs | fixed | `TestImmediateReconnectionLeavesAQuietPairPriced` (`internal/feed`) |
 | [SO754](bugs/SO754-one-slow-vendor-gets-no-drift.md) | Beside frozen vendors, the slow polls of the right one got no drift | fixed | `TestBoundsContinueTheFallOfTheOnlyVendorThatIsNotFrozen` (`internal/feed`) |
 | [SO755](bugs/SO755-dip-delays-a-gap.md) | A real dip in one pair delayed the price of every other pair after a gap | fixed | `TestSmallDipDelaysNoPriceAfterALargeGap` (`internal/feed`) |

@@ -13,12 +13,16 @@ import (
 
 // sampleBesideDispersedPairs returns the report of X-USD, whose five books are offsetsBps from 100. In the other pairs, the
 // vendors are dispersionBps apart.
-func sampleBesideDispersedPairs(t *testing.T, dispersionBps float64, offsetsBps [5][2]float64) (status PairStatus) {
+func sampleBesideDispersedPairs(t *testing.T, dispersionBps float64, offsetsBps [5][2]float64) PairStatus {
+	return sampleAtPriceBesideDispersedPairs(t, 100, dispersionBps, offsetsBps)
+}
+
+func sampleAtPriceBesideDispersedPairs(t *testing.T, price, dispersionBps float64, offsetsBps [5][2]float64) (status PairStatus) {
 	synctest.Test(t, func(t *testing.T) {
 		var vendors []scriptedVendor
 		for index, offsets := range offsetsBps {
 			vendors = append(vendors, scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
-				books := bookMap{"X-USD": newBook(100+(offsets[0]+offsets[1])/200, offsets[1]-offsets[0], elapsed)}
+				books := bookMap{"X-USD": newBook(price*(1+(offsets[0]+offsets[1])/2e4), offsets[1]-offsets[0], elapsed)}
 				return books.addBusyBooks("", newBook(100+dispersionBps*float64(index-2)/400, 2, elapsed))
 			}})
 		}
@@ -34,9 +38,12 @@ func TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice(t *testing.T) {
 	for index, offsetsBps := range [][5][2]float64{
 		{{-21, -12}, {-60, 30}, {-136, -72}, {-149, -63}, {-197, -11}},
 		{{-61, -59}, {-66, -64}, {-71, -69}, {-76, -74}, {-81, -79}},
+		{{-82, -81}, {-81, -80}, {-81, -79}, {-80, -79}, {-79, -78}},
 	} {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
-			require.Equal(t, chain.NoPrice, sampleBesideDispersedPairs(t, 300, offsetsBps).Price)
+			status := sampleBesideDispersedPairs(t, 300, offsetsBps)
+			require.Equal(t, chain.NoPrice, status.Price)
+			requireStatusBounds(t, status, 205, 100)
 			require.NotEqual(t, chain.NoPrice, sampleBesideDispersedPairs(t, 0, offsetsBps).Price, "without a dispersion in other pairs")
 		})
 	}
@@ -49,12 +56,12 @@ func TestWideBooksThatOverlapOnOneSideOfADispersedMarketGiveWideBounds(t *testin
 
 	status = sampleBesideDispersedPairs(t, 300, [5][2]float64{{-84, -76}, {-150, -70}, {-160, -20}, {-90, -20}, {-100, -10}})
 	require.Equal(t, chain.NoPrice, status.Price)
-	requireStatusBounds(t, status, 160, 99.9)
+	requireStatusBounds(t, status, 205, 100)
 }
 
-func TestAgreeingBooksStayFirmBesideDispersedPairs(t *testing.T) {
-	price := sampleBesideDispersedPairs(t, 300, [5][2]float64{{-2, -1}, {-1, 0}, {-1, 1}, {0, 1}, {1, 2}}).Price
-	require.InEpsilon(t, 100, price.Float64(), 1e-4)
+func TestAgreeingBooksAtAPegStayFirmBesideDispersedPairs(t *testing.T) {
+	price := sampleAtPriceBesideDispersedPairs(t, 1, 300, [5][2]float64{{-2, -1}, {-1, 0}, {-1, 1}, {0, 1}, {1, 2}}).Price
+	require.InEpsilon(t, 1, price.Float64(), 1e-4)
 }
 
 // SO281. A clock that is 15 s fast dates every order before the last steps of the other books, which widen it until they overlap.
@@ -76,5 +83,20 @@ func TestFastClockHidesNoDispersion(t *testing.T) {
 		test := startScriptedTest(t, vendors...)
 		require.Equal(t, chain.NoPrice, test.sampleUntil(2*time.Minute))
 		requireBounds(t, test.feed, 100, 250)
+	})
+}
+
+// SO281. The true price is 100. The second of three vendors is in the middle of every other pair.
+func TestTwoOfThreeVendorsShowADispersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var vendors []scriptedVendor
+		for index := range 3 {
+			vendors = append(vendors, scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+				return bookMap{"X-USD": newBook(99.2, 2, elapsed)}.addBusyBooks("", newBook(99+float64(index), 2, elapsed))
+			}})
+		}
+		s := startScriptedTest(t, vendors...)
+		requirePrice(t, 0, s.sampleUntil(time.Minute))
+		requireBounds(t, s.feed, 100, 205)
 	})
 }

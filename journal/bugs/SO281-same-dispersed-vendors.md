@@ -1,8 +1,8 @@
 # SO281: five dispersed venues on one side of the market gave a firm price
 
-- **State:** partly fixed. While venues are dispersed, narrow books that all overlap on one side of the market still give a firm price. Books that are over 6 bps apart give none. The fix to try is to keep only pegged pairs firm during a dispersion.
+- **State:** fixed
 - **Found by:** the evaluation of interval fusion
-- **Test:** `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestFastClockHidesNoDispersion`, `TestAgreeingBooksStayFirmBesideDispersedPairs`, `TestNetworkAccuracy`
+- **Test:** `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestFastClockHidesNoDispersion`, `TestTwoOfThreeVendorsShowADispersion`, `TestAgreeingBooksAtAPegStayFirmBesideDispersedPairs`, `TestNetworkAccuracy`
 
 All members streamed the same five of ten dispersed venues (`-first-seed 770001`). In one result of 4,000, the books were at -21 to -12, -60 to 30,
 -136 to -72, -149 to -63 and -197 to -11 bps from the true price. The bounds covered their midpoints, 93 bps apart, and the price was 62 bps off.
@@ -25,6 +25,20 @@ The count now also compares the books themselves, among those whose dates are wi
 No member of those eight seeds has narrow bounds in a dispersed pair any more. They and 16 new seeds (from 991001) have no wrong price in 48,000 results
 under any attack, and no bound misses by over 13 bps. The other scenarios of the manual's table give the same results as before.
 
-## What remains
+## Narrow books that overlap
 
-Narrow books that all overlap, on one side of the market, still give a firm price. Wide ones [no longer do](../source-limits.md#wide-books-on-one-side-of-a-dispersed-market). The narrow ones look like the pairs that the dispersion spares.
+[Wide books](../source-limits.md#wide-books-on-one-side-of-a-dispersed-market) were fixed first. Narrow ones that all overlap on one side of the market look like a pair that the dispersion spares, and with three shared vendors that is not rare.
+Only a pegged pair, or one within 1% of 1, now counts as spared. All others have bounds at least 2% apart. At the onset, one of three vendors can be in the middle of most pairs, so two of three now show a dispersion.
+
+Wrong firm prices / wrongful liquidations in 24,000 results of 120 members that share three vendors (`dispersed_crash` of [the measurement](../variants/rule-costs.patch), seeds 997101 to 997112):
+
+| Rule | An order every second | Real update rates |
+|---|---|---|
+| Before | 5 / 12, up to 84 bps | 12 / 40, up to 130 bps |
+| At least 2% | 0 / 0 | 7 / 24, all in the first round of one seed |
+| **Also two of three vendors** | Not run | 0 / 0; bounds miss by up to 47 bps |
+
+**Cost.** The firm share there falls from 5.1% to 5.0%, which are the pegged pairs. A dispersion of only 5% of the pairs now removes the firm prices of all others too. No share changed in a crash, or beside one wrong, noisy or two frozen vendors.
+
+**Changed tests.** `TestAgreeingBooksStayFirmBesideDispersedPairs` had this bug's input, and now has it at a peg. The second case of `TestWideBooksThatOverlapOnOneSideOfADispersedMarketGiveWideBounds`
+allows 205 bps instead of 160, and requires that they contain the true price, which it did not before.

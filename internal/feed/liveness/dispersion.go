@@ -41,13 +41,15 @@ func (d *DispersionTally) AddPair(f *Fusion) {
 
 // IsDispersed follows the last AddPair.
 func (d *DispersionTally) IsDispersed() bool {
-	var vendorCount int
+	var vendorCount, liveVendorCount int
 	for vendorIndex, pairCount := range &d.disagreeingCounts {
 		if pairCount >= minGroupSize && float64(pairCount) >= minDisagreeingShare*float64(d.liveCounts[vendorIndex]) {
 			vendorCount++
 		}
+		liveVendorCount += min(1, d.liveCounts[vendorIndex])
 	}
-	return vendorCount >= minDispersedVendorCount
+	// Of three vendors, one may be in the middle of most pairs.
+	return vendorCount >= minDispersedVendorCount || vendorCount == 2 && liveVendorCount == minDispersedVendorCount
 }
 
 // findBookCenter returns the central range of the books with evidence, and their newest date. Without any, it is unbounded.
