@@ -18,6 +18,9 @@ to keep a firm price beside a faulty vendor. Wide bounds are right in both runs,
 
 `quotes.bin` keeps format 4. The new history is not saved: after a restart every contradicting book is covered anyway, and the confirmed books start as all books.
 
+Later changes extend rule 2 to [short gaps](bugs/SO605-restart-forgets-the-right-vendor.md#short-gaps), rule 4 to [the start of a fall](bugs/SC1-old-polls-in-a-fall.md#the-start-of-a-fall),
+and rule 1b to [frequent outliers](bugs/SO607-outlier-erases-a-crash.md#frequent-outliers).
+
 ## Costs
 
 Firm / bounded (within 5%) shares of certified results in percent, for 120 members with skewed clocks that share three vendors, or five where stated. The seeds, 996001 to 996003, were not used for tuning.

@@ -13,3 +13,5 @@ A vendor's clock that has been 15 s ahead gives the same input, which `TestLagTh
 **Failed attempt.** The design review required orders 30 s after each dissent. That priced 90% of a dispersed crash with three vendors and 68% with six sources, instead of 99.9%.
 
 The account above precedes [interval fusion](../interval-fusion.md), which the state describes.
+
+The members' clock was considered again, by reading only. A certified price needs half of the weight, and if that half is slow, so is the median of the clocks. It would therefore help only where faulty members complete that half.
