@@ -752,3 +752,4 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP400](bugs/SC3-catch-up-delays-everyone.md) | A standby fetched each round's uncoded reveals, up to 16 Mbit/s at a period of 1 s | fixed | `TestNewestTranscriptIsOmittedIfItExceedsItsShareOfThePeriod` (`internal/protocol/blocksync`) |
 | [CO830](bugs/CO830-state-answers-repeat-reveals.md) | Answers to state requests repeated all open reveals, which collapsed a network of 16,384 pairs | fixed | `TestStateRequestsRepeatNoRevealOfALaterRound` (`internal/protocol/scenarios/load`) |
 | [CO831](bugs/CO830-state-answers-repeat-reveals.md) | A restarted member got each open reveal up to three times | fixed | `TestLargeRevealsAreRepeatedOnceAndOnlyToAVotingMember` (`internal/protocol/scenarios/load`) |
+| [CO800](bugs/CO800-reply-on-a-replacing-connection.md) | A reply to a request of a replaced connection closed the new one | fixed | `TestReplacingConnectionCarriesNoReplyToAnEarlierRequest` (`internal/protocol/peers`) |

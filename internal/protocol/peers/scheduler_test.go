@@ -160,6 +160,18 @@ func TestPeerKeepsItsNewestTransferOfEachKindUntilItDisconnects(t *testing.T) {
 	require.Equal(t, []string{"state", "new rounds"}, sent)
 }
 
+func TestReplacingConnectionCarriesNoReplyToAnEarlierRequest(t *testing.T) {
+	u := newUplink(1, 1)
+	var sent []string
+	p := u.members[0]
+
+	u.ScheduleRounds(p, Transfer{Kind: TransferRounds, Send: func() { sent = append(sent, "old connection") }})
+	u.Connect(p.Key)
+	u.Schedule(p, Transfer{Kind: TransferState, Send: func() { sent = append(sent, "new connection") }})
+	u.releaseFor(time.Second)
+	require.Equal(t, []string{"new connection"}, sent)
+}
+
 func TestProbePrecedesRevealsAndReplacesHistory(t *testing.T) {
 	u := newUplink(1, 1)
 	var sent []TransferKind

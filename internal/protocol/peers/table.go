@@ -120,9 +120,11 @@ func (t *Table) getOrAdd(key chain.MemberKey) *Peer {
 	return t.byKey[key]
 }
 
-// Connect starts a new connection, on which no earlier claim of a height holds.
+// Connect starts a new connection, on which no earlier claim of a height holds. It cancels the transfers of a connection that it
+// replaces, because the peer closes a connection that carries a large reply without its request.
 func (t *Table) Connect(key chain.MemberKey) *Peer {
 	p := t.getOrAdd(key)
+	t.cancelTransfers(p)
 	t.Version++
 	p.IsConnected = true
 	p.ConnectedAt = t.clock.Now
