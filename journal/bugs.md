@@ -17,6 +17,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [CO313](catch-up-without-rounds.md#what-remains) | A lagging node stays behind | partly fixed. Validators and gateways continue after any rounds and restarts that every honest disk has lost. By reading, a gateway still waits if it keeps none of its rounds, and two cases of validators need a further restart or a crash during the jump. | `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`), `TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost` (`internal/gateway`) |
 | [CO314](pacing-clock.md) | Late rounds at short periods | open. About one random seed in 1,500 with 5 members fails at 1 s or 500 ms: by KP15, by backlogs after a recovery, or by a fence that [outlasts a stall by a window](costs-of-a-start.md#the-untraced-seed-of-co314). | `oracle-sim trace 90227 --members 5 --period 1s` at efba6887, and `oracle-sim trace 6301233 --members 4 --period 500ms`, where clocks 29 s apart beside a faulty member unprice a round |
 | [CO316](cpu-per-round.md) | Rounds of 4,000 pairs back up on a saturated machine (also SC4) | partly fixed. With [packed reveals](reveals-on-disk.md), 120 validators of 4,000 pairs at 1 s keep up on one shared disk. A backlog still does not drain while an overload lasts. | `TestValidatorsThatStartTogetherSaveInDifferentRounds` (`internal/feed`), `TestPackedRevealsAreRestoredFromTheLogAndTheTranscript` (`internal/node`) |
+| [CO832](wide-rounds.md#what-remains) | At 16,384 pairs and 1 s, the first reveal of a connection takes a period of the uplink, and each led view waits 3.3 s | open | no test: the simulator lets small messages overtake reveals on the whole link |
 | [CO402](one-agreement.md) | An equivocation after a closure withdraws a commit, and only evidence records that, not the header | open. | `TestLeaderOmitsAnEquivocatorOnWhoseCommitsMembersHaveClosed` (`internal/protocol/scenarios/voting`) |
 | [CO485](review-views-and-proposals.md) | Nullify votes sent in advance can fail an honest leader's view if needed voters are a round trip of over 3T/4 away | open, minor | none (CO481's script with a delay of 108 ms, measured before that fix) |
 | [KE20b](bugs/KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`) |

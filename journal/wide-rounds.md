@@ -64,14 +64,30 @@ The simulator had 120 members with Zipf weights, at 1 s and 100 Mbit/s. In each 
 The shorter time is 200 ms, and not the 95 ms of the uplink alone. On machines the slowest healthy reveals took up to 480 ms, and a wait that ends as a reveal arrives costs a view.
 A member that stalls for 470 to 1,040 ms now misses that round, as it does at 400 pairs. A faulty member still gets the whole wait by sending its certificate, and the timeouts of led views are unchanged.
 
+Random seeds have two pairs, and so never reach this rule. With the transfer time of 120 x 4,000 forced on every committee, the same 3 of 500 seeds were late with and without it.
+
 ## Coding the copies
 
 A relayed or repeated reveal is now coded against the sender's last broadcast on that connection, and does not replace it. Between the five validators above, that took 15.3 bits per pair instead of 57, and at best 0.12 ms.
 The scheduler still charges a copy at its uncoded size. That bounds the coding to about 400 copies a second, and keeps repairs at a quarter of the link. The simulator does not model this coding.
 
+## On separate machines
+
+Each row is one run of 120 validators on 2 cores and 100 Mbit/s. The machines differed between the runs.
+
+| Run | Before | After |
+|---|---|---|
+| 4,000 pairs: commit sent, median | 30 ms | 1 ms; 97.6% of the commits left within 8 ms of the sample |
+| 4,000 pairs: price age from round 4 on, p50 / p99 | 685 / 1,187 ms | 917 / 1,317 ms, with the prepared sample only |
+| 16,384 pairs: rounds published of 40; p50 | 17; 9.5 s | 36; 3.0 s |
+
+**The target of 1,100 ms is missed.** The second run at 4,000 pairs had one machine of half the speed, whose commit was over 260 ms late in half of the rounds, and every member waited for it.
+It reached its samples over 40 ms late, and so evaluated them again. At 16,384 pairs the hosts, which also run the vendors, were busy for 118% of a core, and 39 rounds were late at some node.
+
 ## What remains
 
-- The first reveal on a connection has no reference. At 16,384 pairs that is 0.95 s of the uplink, so the commits of the next round can wait behind it at a launch or a handover.
+- A member that is late for its sample discards the prepared one. It could keep it if its report could state the prepared instant as its time.
+- CO832: the first reveal on a connection has no reference. At 16,384 pairs that is 0.95 s of the uplink, so the commits of the next round can wait behind it at a launch or a handover.
   With one queue for all messages, the simulator then counted 76 of 120 members in round 2, and round 3 took 9.5 s beside a crash of 12 members, because each led view of a price height waits 3.3 s.
 - A member that is less than a jump behind probes a third of the members after one miss. At 16,384 pairs that is 16 MB per round, so it can stay behind for several rounds.
 - The results, their tree and the packing take about 20 ms between the last reveal and the vote.
