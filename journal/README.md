@@ -60,6 +60,7 @@ Each file records one design decision: the problem, every option with its number
 - [Bounding the pairings of one step](pairing-budget.md)
 - [CPU between rounds, and memory under floods](cpu.md)
 - [CPU per round, and the regressions since 4f00945](cpu-per-round.md)
+- [Short periods, and a validator's CPU per round](short-periods.md)
 - [A log that cannot stop a node](logging.md)
 
 ## Prices

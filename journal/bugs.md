@@ -72,7 +72,8 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [KN15](bugs/KN15-adapters-never-read-a-live-vendor.md) | No adapter has read a live vendor | open | None |
 | [KN20](bugs/KN20-liveness-of-restarts.md) | Restarts are slow beside faulty members, and probably have more liveness defects | open | None |
 | [KN22](bugs/KN22-untested-overload-and-blocked-panic.md) | A panic can block on a full standard error, and some overloads are untested | partly fixed. It remains for a pipe that the process may not open again, and for a file on a hung disk. Three overloads are untested. | `TestPanicEndsTheProcessWhileNothingReadsItsStandardError`, `TestLogStillWaitsForASlowReaderOfTheStandardError` (`internal/support/logqueue`) |
-| [KN25](bugs/KN25-saturated-validators-miss-a-crash.md) | In a crash, saturated validators give rounds without estimates | open | None |
+| [KN25](bugs/KN25-saturated-validators-miss-a-crash.md) | In a crash, saturated validators give rounds without estimates | partly fixed. The protocol and the sample no longer wait behind the decoding of streams. Streams that a process cannot keep up with still expire. | `TestBacklogOfAStreamDelaysNoOtherGoroutine` (`internal/feed/stream`) |
+| [CO840](bugs/CO840-period-below-two-delays.md) | A period below two delays publishes old rounds | open | expected failure: `TestKnownPeriodBelowTwoDelaysPublishesOldRounds` (`internal/protocol/scenarios/load`) |
 | [KN26](bugs/KN26-halt-outlasts-its-streams.md) | A trading halt outlasts the loss of every stream, and a wild outlier removes a bound | open | None for the halt or the outlier. The slow pings have KE24's expected failure |
 | [KN28](bugs/KN28-targets-missed-or-unshown.md) | Some performance targets are missed, or were not measured again | open | None |
 | [KN38](bugs/KN38-contracts-are-unaudited.md) | The contracts are unaudited, and parts of them are untested | open | None |
@@ -753,4 +754,5 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP400](bugs/SC3-catch-up-delays-everyone.md) | A standby fetched each round's uncoded reveals, up to 16 Mbit/s at a period of 1 s | fixed | `TestNewestTranscriptIsOmittedIfItExceedsItsShareOfThePeriod` (`internal/protocol/blocksync`) |
 | [CO830](bugs/CO830-state-answers-repeat-reveals.md) | Answers to state requests repeated all open reveals, which collapsed a network of 16,384 pairs | fixed | `TestStateRequestsRepeatNoRevealOfALaterRound` (`internal/protocol/scenarios/load`) |
 | [CO831](bugs/CO830-state-answers-repeat-reveals.md) | A restarted member got each open reveal up to three times | fixed | `TestLargeRevealsAreRepeatedOnceAndOnlyToAVotingMember` (`internal/protocol/scenarios/load`) |
+| [CO841](bugs/CO841-healthy-heights-took-the-slow-path.md) | Healthy heights took the slow path at periods below 440 ms | fixed | `TestHealthyRoundsOf250MsStayOnTheFastPath` (`internal/protocol/scenarios/load`) |
 | [CO800](bugs/CO800-reply-on-a-replacing-connection.md) | A reply to a request of a replaced connection closed the new one | fixed | `TestReplacingConnectionCarriesNoReplyToAnEarlierRequest` (`internal/protocol/peers`) |

@@ -1,6 +1,7 @@
 package load_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/scenarios"
 	"github.com/pico-markets/oracle/internal/protocol/timer"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const shortPeriodMemberCount = 15
@@ -85,4 +87,43 @@ func TestRoundIsAnnouncedIfTheExpectedTickDoesNotCome(t *testing.T) {
 	unit := timer.NewTiming(config.Period, 0, shortPeriodMemberCount).Unit
 	require.Contains(t, storedAt, laggingMember)
 	require.Less(t, storedAt[laggingMember]-storedAt[0], 4*unit)
+}
+
+// A slot needs two delays, for the previous slot's commits and for its own ticks, so five regions cannot keep up with 100 ms.
+func TestKnownPeriodBelowTwoDelaysPublishesOldRounds(t *testing.T) {
+	t.Parallel()
+	config := newShortPeriodConfig(100*time.Millisecond, 300)
+	config.Liveness = sim.LivenessProgress
+	rounds := scenarios.RunAttack(t, config).Rounds
+	require.Greater(t, len(rounds), 100)
+
+	var maxAge time.Duration
+	var unpricedCount int
+	for _, published := range rounds[1:] {
+		maxAge = max(maxAge, published.StoredAt[0]-config.GetSampleTime(published.Round.Header.Round))
+		if published.Round.Results[0].Price == chain.NoPrice {
+			unpricedCount++
+		}
+	}
+	var violation error
+	if maxAge > 2*time.Second {
+		violation = fmt.Errorf("a round was published %s after its sample time", maxAge)
+	}
+	knownbug.ExpectFailure(t, "CO840", violation)
+	knownbug.ExpectAtMost(t, "CO840", "the price age", maxAge, chain.MinDeadline)
+	knownbug.ExpectAtMost(t, "CO840", "the number of rounds without a price", unpricedCount, len(rounds)/10)
+}
+
+func TestBacklogAt250MsDrainsAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	const firstCheckedRound = 110
+	config := newShortPeriodConfig(250*time.Millisecond, 120)
+	config.Liveness, config.Costs.Packet = sim.LivenessProgress, 500*time.Microsecond
+	config.Faults = []sim.Fault{{At: 10100 * time.Millisecond, Duration: 1500 * time.Millisecond, Nodes: sim.ListNodes(0, 6),
+		Effect: sim.Pause{}}}
+	result := scenarios.RunAttack(t, config)
+	scenarios.RequirePricedRounds(t, result, firstCheckedRound, config.Rounds)
+	for round := uint64(firstCheckedRound); round <= config.Rounds; round++ {
+		require.Less(t, result.FindRound(round).StoredAt[0]-config.GetSampleTime(round), 500*time.Millisecond, "round %d", round)
+	}
 }
