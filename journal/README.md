@@ -14,6 +14,7 @@ Each file records one design decision: the problem, every option with its number
 - [The slow path: an incumbent leader, and whom to wait for](incumbent.md)
 - [Leaders under attack](leaders-under-attack.md)
 - [Led price heights](led-price-heights.md)
+- [Views before the parent](views-before-the-parent.md)
 - [One time budget per round](time-budget.md)
 - [One agreement, or a closure](one-agreement.md)
 - [Overlapping rounds](overlap.md)

@@ -19,7 +19,6 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [CO316](cpu-per-round.md) | Rounds of 4,000 pairs back up on a saturated machine (also SC4) | partly fixed. With [packed reveals](reveals-on-disk.md), 120 validators of 4,000 pairs at 1 s keep up on one shared disk. A backlog still does not drain while an overload lasts. | `TestValidatorsThatStartTogetherSaveInDifferentRounds` (`internal/feed`), `TestPackedRevealsAreRestoredFromTheLogAndTheTranscript` (`internal/node`) |
 | [CO832](wide-rounds.md#what-remains) | At 16,384 pairs and 1 s, the first reveal of a connection takes a period of the uplink, and each led view waits 3.3 s | open | no test: the simulator lets small messages overtake reveals on the whole link |
 | [CO402](one-agreement.md) | An equivocation after a closure withdraws a commit, and only evidence records that, not the header | open. | `TestLeaderOmitsAnEquivocatorOnWhoseCommitsMembersHaveClosed` (`internal/protocol/scenarios/voting`) |
-| [CO485](review-views-and-proposals.md) | Nullify votes sent in advance can fail an honest leader's view if needed voters are a round trip of over 3T/4 away | open, minor | none (CO481's script with a delay of 108 ms, measured before that fix) |
 | [KE20b](bugs/KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`) |
 | [KE21](bugs/KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | partly fixed. The steps of wide books no longer widen busy streams. After a vendor contradicts the others, the report is not firm for up to 15 s longer. | `TestFastClockLetsBusyBooksRefuteTheStepOfAWideBook`, `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`), with expected failures |
 | [KE24](bugs/KE24-stream-abstentions.md) | streams and outages cause abstentions | partly fixed. With a round trip of 2 s, streams that deliver orders expire in a quarter of the samples. A stall, and a depeg that only the rate's last vendor shows, are assumptions. | `TestKnownSlowPingsExpireStreamsThatDeliverOrders`, `TestDepegWithOneVendorOfTheRateEqualsItsErrorInARally`, `TestStalledStreamsEqualAFallDuringTheStall` (`internal/feed`) |
@@ -31,7 +30,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [KP12](bugs/KP12-outsiders-exhaust-resources.md) | outsiders can take a non-member's connections, and any peer can fill an uplink | partly fixed. Outsiders with 256 addresses, in many networks or in its own, can keep a non-member from connecting to a node. A faulty member's requests for stored rounds can use most of an idle uplink. | `TestNonMembersOfOneNetworkCannotRefuseOrEvictAFollower` (`internal/p2p`), `TestHistoryRequestsOfANonMemberLeaveHalfOfAnUplink` (`internal/protocol/scenarios/load`), and in the same packages the expected failures `TestKnownNonMembersExhaustConnectionSlots`, `TestKnownHistoryRequestsSaturateAnUplink` |
 | [KP13](bugs/KP13-members-saturate-a-downlink.md) | faulty members can saturate an honest member's link | no fix possible in the node. Faulty members that flood an honest member's downlink can delay it and keep its report from counting. | `TestKnownDownlinkFloodExcludesAMember` (`internal/protocol/scenarios/load`) |
 | [KP14](bugs/KP14-healthy-members-uncounted.md) | on machines, healthy members go uncounted | partly fixed. During a rolling upgrade or on a saturated core, a healthy member's report can still be left out. At 30 s and 400 pairs, a stall of up to 1 s costs a price in at most one round of 120. | `TestShortProcessStallsUnpriceAThinPairAtMostOnce`, and the expected failure `TestKnownShortProcessStallExcludesAMember` (`internal/protocol/scenarios/inclusion`) |
-| [KP15](bugs/KP15-short-periods-miss-deadlines.md) | periods of a few seconds miss deadlines | partly fixed. Rounds overlap, and their deadline is 5 s. Faulty members can still cause a backlog, and then late or skipped rounds, if every led price height takes longer than the period: below about 0.7 s over five regions. The round after a handover starts only once that is published, so it is late if both take over 3 s. | `TestShortCrashUnderAttackLeavesNoBacklog`, `TestEquivocationAndBadRevealsMissNoDeadlineAtTwoSeconds`, `TestShortOutageSkipsNoRound`, and the expected failure `TestKnownRoundAfterAnAttackedHandoverIsLate` (`internal/protocol/scenarios`) |
+| [KP15](bugs/KP15-short-periods-miss-deadlines.md) | periods of a few seconds miss deadlines | partly fixed. Rounds overlap, and so do the failing views of their price heights. Below 500 ms over five regions, faulty members can still cause a backlog, and then late or skipped rounds. The round after a handover starts only once that is published, so it is late if both take over 2.4 s. | `TestSilentLeadersAtEveryPriceHeightCauseNoBacklog`, `TestShortCrashUnderAttackLeavesNoBacklog`, `TestEquivocationAndBadRevealsMissNoDeadlineAtTwoSeconds`, `TestShortOutageSkipsNoRound`, and the expected failure `TestKnownRoundAfterAnAttackedHandoverIsLate` (`internal/protocol/scenarios`) |
 | [KP16](bugs/KP16-clock-spread-skips-rounds.md) | with honest clocks over a period apart, faulty members skip or unprice rounds | open. The handover is fixed. Outages are not better (77 unpriced rounds in 180 attacked outages before, 92 now; mostly KP4). | `TestKnownClockSpreadSkipsRoundsAfterAnOutage` (`internal/protocol/scenarios/pacing`) |
 | [KP17](bugs/KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | open, narrowed. Only late rounds at 5 to 20 s; no attack is known below 5 s. | `TestFaultyTicksCannotLeaveAFetchingMemberBehind` (`internal/protocol/scenarios/pacing`) replaces the expected failure |
 | [KP21](bugs/KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. A member on 1 Mbit/s receives a missed round from most of its peers. Faulty members can cause repeated builds of a block, and with packet loss sometimes fail an honest leader. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/protocol/scenarios`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/protocol/scenarios/sync`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/protocol/scenarios/sync`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`) (`cmd/oracle-sim`) |
@@ -52,7 +51,6 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | partly fixed. Slow polls and stalled streams now give bounds. A sample that falls back to an earlier poll of a fast source still misses the start of a fall. | `TestBoundsOfSlowPollsContainTheStartOfAFall`, `TestBoundsOfABusyHostContainTheStartOfAFall`, and the expected failure `TestKnownEarlySampleMissesTheStartOfAFall` (`internal/feed`) |
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | partly fixed. A reachable gateway or non-member now prevents it. Without one, an unreviewed proof says that no rule keeps both Agreement and Deadline | `TestGatewayKeepsOldDisksWithSlowClocksFromSigningARoundAgain` (`internal/protocol/replica`), and the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
-| [SC2](bugs/SC2-backlog-under-attack.md) | A Byzantine third causes a backlog at 1 s | open | the expected failure of KP15 |
 | [DA600](bugs/DA600-dashboard.md) | The dashboard showed an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | partly fixed. DA603, DA604 and two parts of DA606 remain | `sdk/typescript/test/dashboard/missing-data.test.ts`, with expected failures for DA603, DA604 and DA606 |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check obeys a ban, but keeps `min_interval` apart from the running feed. | `TestKnownProbeIgnoresTheMinIntervalOfTheRunningFeed` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
@@ -756,3 +754,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CO831](bugs/CO830-state-answers-repeat-reveals.md) | A restarted member got each open reveal up to three times | fixed | `TestLargeRevealsAreRepeatedOnceAndOnlyToAVotingMember` (`internal/protocol/scenarios/load`) |
 | [CO841](bugs/CO841-healthy-heights-took-the-slow-path.md) | Healthy heights took the slow path at periods below 440 ms | fixed | `TestHealthyRoundsOf250MsStayOnTheFastPath` (`internal/protocol/scenarios/load`) |
 | [CO800](bugs/CO800-reply-on-a-replacing-connection.md) | A reply to a request of a replaced connection closed the new one | fixed | `TestReplacingConnectionCarriesNoReplyToAnEarlierRequest` (`internal/protocol/peers`) |
+| [SC2](bugs/SC2-backlog-under-attack.md) | A Byzantine third caused a backlog at 1 s | fixed | `TestSilentLeadersAtEveryPriceHeightCauseNoBacklog` (`internal/protocol/scenarios/pacing`) |
+| [CO485](bugs/CO485-early-nullify-votes-fail-a-view.md) | Nullify votes sent in advance failed an honest leader's view | fixed | `TestEarlyNullifyVotesCannotFailAnHonestLeader` (`internal/protocol/scenarios/voting`) |
+| [CO810](bugs/CO810-early-member-fails-a-view.md) | A member that left the fast path early failed an honest leader's view | fixed | `TestMemberThatPrecedesTheLeaderAwaitsItsProposal` (`internal/protocol/scenarios/voting`) |

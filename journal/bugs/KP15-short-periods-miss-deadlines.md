@@ -1,8 +1,8 @@
 # KP15: periods of a few seconds miss deadlines
 
-- **State:** partly fixed. Rounds overlap, and their deadline is 5 s. Faulty members can still cause a backlog, and then late or skipped rounds, if every led price height takes longer than the period: below about 1 s over five regions. The round after a handover starts only once that is published, so it is late if both take over 3 s.
+- **State:** partly fixed. Rounds overlap, and their deadline is 5 s. Below 500 ms over five regions, faulty members can still cause a backlog, and then late or skipped rounds. The round after a handover starts only once that is published, so it is late if both take over 2.4 s.
 - **Found by:** `oracle-check` and the lab, run by a model
-- **Test:** `TestShortCrashUnderAttackLeavesNoBacklog`, `TestEquivocationAndBadRevealsMissNoDeadlineAtTwoSeconds`, `TestShortOutageSkipsNoRound`, and the expected failure `TestKnownRoundAfterAnAttackedHandoverIsLate` (`internal/protocol/scenarios`)
+- **Test:** `TestSilentLeadersAtEveryPriceHeightCauseNoBacklog`, `TestShortCrashUnderAttackLeavesNoBacklog`, `TestEquivocationAndBadRevealsMissNoDeadlineAtTwoSeconds`, `TestShortOutageSkipsNoRound`, and the expected failure `TestKnownRoundAfterAnAttackedHandoverIsLate` (`internal/protocol/scenarios`)
 
 **Symptom.** At a period of 2 s with two faulty members of ten, a crash of 1.6 s made up to ten rounds in a row late.
 With round trips of 320 ms, 3 of 10 members that equivocate and send bad reveals make 11 of 12 rounds late or skipped, without any outage.
@@ -37,3 +37,4 @@ alternately on a loaded machine and before the fix of CO70; then 1, 2 and 4. It 
 **Later.** [Overlapping rounds](../overlap.md) replaced the backlog rule. The attack of the symptom now skips nothing, and serves each round within 5 s.
 The former expected failure required the next sample time under attack, which no round of that latency can meet. Its successor keeps that bound without the attack.
 [Shorter led views](../led-price-heights.md) then cut a price height under attack from 0.85 s to about 0.7 s. A period of 500 ms still backs up.
+[Views before the parent](../views-before-the-parent.md) leave 0.3 s of it in sequence, so 500 ms keeps up. The six seeds of the expected failure then passed, and it got four more that do not.
