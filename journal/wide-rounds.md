@@ -65,6 +65,7 @@ The shorter time is 200 ms, and not the 95 ms of the uplink alone. On machines t
 A member that stalls for 470 to 1,040 ms now misses that round, as it does at 400 pairs. A faulty member still gets the whole wait by sending its certificate, and the timeouts of led views are unchanged.
 
 Random seeds have two pairs, and so never reach this rule. With the transfer time of 120 x 4,000 forced on every committee, the same 3 of 500 seeds were late with and without it.
+At 1 s, 11 of 400 seeds recovered late with it and 10 without, and none broke inclusion. The one that differed waited for a restart, whose stall timeout has 24 transfer times.
 
 ## Coding the copies
 
@@ -83,6 +84,7 @@ Each row is one run of 120 validators on 2 cores and 100 Mbit/s. The machines di
 
 **The target of 1,100 ms is missed.** The second run at 4,000 pairs had one machine of half the speed, whose commit was over 260 ms late in half of the rounds, and every member waited for it.
 It reached its samples over 40 ms late, and so evaluated them again. At 16,384 pairs the hosts, which also run the vendors, were busy for 118% of a core, and 39 rounds were late at some node.
+Validators there peaked at 1,116 MB, above the lab's limit of 632 MB. That is not traced; the reveals of six slots and their decoded prices are 130 MB of it.
 
 ## What remains
 

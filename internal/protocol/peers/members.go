@@ -68,7 +68,9 @@ func (m *Members) Measure() {
 }
 
 // HasLargeReveals reports whether the uncoded copies of one reveal exceed timer.MaxJointRevealBytes.
-func (m *Members) HasLargeReveals() bool { return m.GetRevealTransferTime() > m.Timing.GetCertificateTransferTime() }
+func (m *Members) HasLargeReveals() bool {
+	return m.GetRevealTransferTime() > m.Timing.GetCertificateTransferTime()
+}
 
 // GetRevealUplinkTime returns timer.GetRevealUplinkTime for this committee.
 func (m *Members) GetRevealUplinkTime() time.Duration {
