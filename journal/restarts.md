@@ -12,7 +12,7 @@ These alternatives were compared by argument, not built.
 | What does a restart agree on? | The base alone. Entries are unsigned, and each voter checks those that it has received | A block of signed entries. A subset can have an unprovable highest entry, and the inclusion rule then spreads it |
 | Are a restart's votes logged? | Only the entering, and the ballot of a `finalize`. A later process never signs in that restart | Replay, which the fence makes useless |
 | Does every stall cause a restart? | Only one beside a fenced member | A timeout of two periods for all. Without a fenced member the open round can finish, and its gap stays `skipped` |
-| Does a fence survive a backward clock step? | It follows the lowest horizon since the start. Answers never decrease | A fence that never falls, which would last a year after a clock was a year ahead |
+| Does a fence survive a backward clock step? | It follows the lowest horizon since the start, [now only if a quorum confirms that](bugs/CO870-backward-step-ends-the-fence.md). Answers never decrease | A fence that never falls, which would last a year after a clock was a year ahead |
 
 ## What the design missed
 

@@ -42,6 +42,20 @@ func (r *Replica) getPosition() position { return position{r.tip.Incarnation, r.
 // observeClock passes the wall clock to the fence, as round numbers.
 func (r *Replica) observeClock() {
 	r.fence.Observe(r.pacer.GetHorizon(r.wall), max(r.pacer.OwnTick(), r.restarts.requester.Requested))
+	if r.fence.Horizon() < r.fence.Limit() && r.isClockConfirmed() {
+		r.fence.LowerLimit()
+	}
+}
+
+// isClockConfirmed reports whether the claimed clocks of a quorum are at most twice max_clock_skew ahead of the own.
+func (r *Replica) isClockConfirmed() bool {
+	confirming := r.members.Select(func(p *peers.Peer) bool {
+		return p.IsConnected && p.Status != nil && p.GetClaimedLag(&r.clock) >= -r.pacer.GetClockSpread()
+	})
+	if r.members.Self >= 0 {
+		confirming.Set(r.members.Self)
+	}
+	return r.members.Committee.IsQuorum(r.members.Committee.SumWeights(confirming))
 }
 
 // observeClockStep treats a large forward step from previousOrigin like a start. Before the first signature it may correct the clock

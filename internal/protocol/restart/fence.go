@@ -51,7 +51,7 @@ type startState struct {
 	startHorizon uint64
 	// loggedBound is like startHorizon, but trusts the log at the process's start.
 	loggedBound uint64
-	// limit is the lowest horizon since Start. It follows the correction of a clock that was far ahead,
+	// limit is the horizon at Start, or at a later LowerLimit. It follows the correction of a clock that was far ahead,
 	// which would otherwise fence this process until that time.
 	limit   uint64
 	nonce   uint64
@@ -72,9 +72,11 @@ func NewFence(key chain.MemberKey) *Fence { return &Fence{key: key} }
 // Observe takes in the current horizon, and a round that this process has ticked or requested.
 func (f *Fence) Observe(horizon, tick uint64) {
 	f.horizon = horizon
-	f.limit = min(f.limit, horizon)
 	f.highestTick = max(f.highestTick, tick)
 }
+
+// LowerLimit follows a backward step of the clock, once a quorum's clocks confirm that it was a correction.
+func (f *Fence) LowerLimit() { f.limit = min(f.limit, f.horizon) }
 
 // Start raises the fence to the horizon, and discards all answers. nonce must be unpredictable.
 // dueRound is the newest round that the own clock allows to tick.
@@ -83,7 +85,7 @@ func (f *Fence) Start(nonce uint64, dueRound TickBound) {
 		dueRound:     f.dueRound.raiseTo(dueRound),
 		startHorizon: max(f.startHorizon, f.horizon),
 		loggedBound:  max(f.loggedBound, f.horizon),
-		limit:        f.horizon,
+		limit:        max(f.limit, f.horizon),
 		nonce:        nonce,
 		bounds:       map[chain.Hash]quorumBounds{},
 	}

@@ -82,7 +82,11 @@ func TestOwnAnswerNeverDecreases(t *testing.T) {
 func TestFenceFollowsTheCorrectionOfAFastClock(t *testing.T) {
 	f := startFence(1000, 1030)
 	f.Observe(50, 0)
+	f.Start(nonce+1, TickBound{})
+	require.EqualValues(t, 1030, f.GetRound(committee), "the step is not confirmed")
+	f.LowerLimit()
 	f.Observe(60, 0)
+	f.LowerLimit()
 	require.EqualValues(t, 50, f.GetRound(committee))
 	require.EqualValues(t, 60, f.Horizon())
 }

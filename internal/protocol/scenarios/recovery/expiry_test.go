@@ -74,3 +74,26 @@ func TestKnownOldDisksWithSlowClocksSignARoundAgain(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "KN1", violation)
 }
+
+// Member 0 commits for round 2, and starts again with a correct clock. That then steps back so far that round 2 is beyond its horizon.
+func TestBackwardStepOfOneClockEndsNoFence(t *testing.T) {
+	const dueAt = 2 * scenarios.Period
+	for _, disk := range []sim.DiskFault{sim.DiskLogLost, sim.DiskWiped} {
+		config := sim.NewConfig(4)
+		config.Rounds, config.Liveness = 6, sim.LivenessNone
+		config.Faults = []sim.Fault{
+			{At: dueAt + 20*time.Millisecond, Duration: time.Second, Nodes: []int{0}, Effect: sim.Crash{Disk: disk}},
+			{At: dueAt + 2*time.Second, Duration: scenarios.Period, Nodes: []int{0},
+				Effect: sim.ClockStep{Min: -40 * time.Second, Max: -40 * time.Second}},
+		}
+		// The seal stays open, and no copy of the first commit returns to member 0.
+		config.Intercept = func(packet sim.Packet) time.Duration {
+			isWithheld := packet.Message.GetVote() != nil || packet.Class == sim.ClassCommit && packet.To == 0
+			if isWithheld && packet.SentAt > dueAt-time.Second && packet.SentAt < dueAt+20*time.Second {
+				return sim.Drop
+			}
+			return 0
+		}
+		require.NotNil(t, scenarios.RunAttack(t, &config).FindRound(5))
+	}
+}
