@@ -63,12 +63,13 @@ The recording has no pegged pair.
 ## Ports after 0.3.0
 
 [`scripts/reproduction-ports.patch`](scripts/reproduction-ports.patch) adapts the testers' Python scripts to release 0.4.0. Apply it with `patch -p1` in the directory that holds their `bugs/` and `open-bugs/`.
-It changes 13 files, and adds one script, which repeats CO605 with separate signers. The ports follow peer protocol 4, a round of four network delays, the new check before an upgrade, and `--force` for unpriced pairs.
+It changes 14 files, and adds one script, which repeats CO605 with separate signers. The ports follow peer protocol 4, a round of four network delays, the new check before an upgrade, and `--force` for unpriced pairs.
 
-Three kinds of port change what a script accepts or sets up:
+Four kinds of port change what a script accepts or sets up:
 
 - The control of `fork_at_handover_is_not_submitted` also passes if a verifier of version 2 follows the truncation.
 - Scripts that need an uncertified base now also accept an endorsed one, or prevent the endorsement by a lost log or withheld reveals.
 - `upgrade_halts_after_passed_check` also passes if `oracle restore` refuses the damaged stores, so that nobody switches.
+- `idle_connections_exhaust_files` exits with 2 unchanged, because a node now refuses its limits of 128 and 256 open files. The port requires that refusal, and opens up to 3,000 connections at the lowest limit that a node accepts, which was 887. It passes.
 
 The JSON errors of [SE22](bugs/SE22-plain-text-errors.md) are back since 807f0d20, so the weaker judgement of `serving/plain_text_errors` above no longer describes the product.

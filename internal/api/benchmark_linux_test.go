@@ -190,7 +190,7 @@ func BenchmarkMemberStats(b *testing.B) {
 		})
 		b.Run(role+"/precomputed", func(run *testing.B) {
 			url = network.StartNode(b, apitest.NodeOptions{API: api.Options{Limits: limits}}).URL + "/v1/members/stats?from=1"
-			time.Sleep(time.Minute + 10*time.Second)
+			time.Sleep(time.Minute + 40*time.Second)
 			measureRequests(run, func() (string, func([]byte)) { return url, check })
 		})
 	}

@@ -5,25 +5,33 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
-// newServerWithRounds returns a server without a listener, whose store has roundCount rounds of pairCount pairs.
-func newServerWithRounds(t *testing.T, limits Limits, pairCount, roundCount int) *Server {
-	builder := chaintest.NewBuilder(4, pairCount, 1000)
-	roundStore, err := store.Open(t.TempDir(), store.Options{Genesis: builder.Tip.Genesis})
+// newEmptyServer returns a server without a listener.
+func newEmptyServer(t *testing.T, limits Limits, genesis *chain.Genesis) *Server {
+	roundStore, err := store.Open(t.TempDir(), store.Options{Genesis: genesis})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, roundStore.Close()) })
-	require.NoError(t, roundStore.Append(builder.ExtendWithoutTranscripts(roundCount)...))
-	server, err := New(Options{Genesis: builder.Tip.Genesis, Store: roundStore, Limits: limits, Status: func() Status { return Status{} }})
+	server, err := New(Options{Genesis: genesis, Store: roundStore, Limits: limits, Status: func() Status { return Status{} }})
 	require.NoError(t, err)
+	return server
+}
+
+// newServerWithRounds is newEmptyServer with roundCount rounds of pairCount pairs.
+func newServerWithRounds(t *testing.T, limits Limits, pairCount, roundCount int) *Server {
+	builder := chaintest.NewBuilder(4, pairCount, 1000)
+	server := newEmptyServer(t, limits, builder.Tip.Genesis)
+	require.NoError(t, server.store.Append(builder.ExtendWithoutTranscripts(roundCount)...))
 	return server
 }
 
@@ -137,6 +145,30 @@ func TestCompactResultsHaveABaseThatIsNotCached(t *testing.T) {
 	require.NoError(t, err)
 	expected := schema.AppendCompactFrame(nil, round.Round, schema.EncodeCompactResults(parent.Results, round.Results))
 	require.Equal(t, expected, round.selectCoding(parent.Header.Height).getFrame())
+}
+
+func TestStatisticsArePrecomputedOneRoundAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundCount = 10
+		builder := chaintest.NewBuilder(4, 2, 1000)
+		server := newEmptyServer(t, NewValidatorLimits(), builder.Tip.Genesis)
+		for range roundCount {
+			round, transcript := builder.Extend(chaintest.Options{})
+			require.NoError(t, server.store.PutTranscript(transcript))
+			require.NoError(t, server.store.Append(round))
+		}
+		var task sync.WaitGroup
+		defer task.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		task.Go(func() { server.precomputeStats(ctx, roundCount) })
+		time.Sleep(precomputeInterval + time.Millisecond)
+		// The first round has no parent, and is never cached.
+		for expectedCount := range roundCount {
+			require.Equal(t, expectedCount, server.roundStats.Len())
+			time.Sleep(precomputeDuration / roundCount)
+		}
+	})
 }
 
 // A gateway requests rounds and transcripts concurrently, so its backfill needs two requests.

@@ -17,6 +17,8 @@ const (
 	// statsChunkRounds makes the parent round, which each chunk also reads, a small part of its work.
 	statsChunkRounds   = 64
 	precomputeInterval = time.Minute
+	// The reads of one pass are spread over precomputeDuration. At 4,000 pairs, a burst would slow the same rounds at every validator.
+	precomputeDuration = precomputeInterval / 2
 )
 
 func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
@@ -60,7 +62,7 @@ func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
 	}
 	var body []byte
 	err = processChunks(span, statsChunkRounds, s.options.Limits.Workers,
-		func(chunk heightSpan) ([]*roundStats, error) { return s.loadRoundStats(r.Context(), chunk) },
+		func(chunk heightSpan) ([]*roundStats, error) { return s.loadRoundStats(r.Context(), chunk, 0) },
 		func(rounds []*roundStats) error {
 			return s.workers.RunStep(r.Context(), func() error { tally.addRounds(rounds); return nil })
 		})
@@ -79,7 +81,8 @@ func (s *Server) precomputeStats(ctx context.Context, roundCount uint64) {
 	for nextHeight := uint64(0); ctxtime.Sleep(ctx, precomputeInterval); {
 		latestHeight := s.store.LatestHeight()
 		firstHeight := max(nextHeight, s.store.FirstHeight(), latestHeight+2-min(latestHeight, 2*roundCount))
-		_, _ = s.loadRoundStats(ctx, newHeightSpan(firstHeight, latestHeight)) // A request reports the error.
+		span := newHeightSpan(firstHeight, latestHeight)
+		_, _ = s.loadRoundStats(ctx, span, precomputeDuration/time.Duration(max(span.count, 1))) // A request reports the error.
 		nextHeight = latestHeight + 2
 	}
 }
@@ -100,8 +103,8 @@ func (s *Server) findRoundSpan(from, to uint64) (heightSpan, error) {
 	return newHeightSpan(first.Header.Height, last.Header.Height), nil
 }
 
-// loadRoundStats caches a round's statistics once no transcript that arrives later can change them.
-func (s *Server) loadRoundStats(ctx context.Context, span heightSpan) ([]*roundStats, error) {
+// loadRoundStats caches a round's statistics once no transcript that arrives later can change them. pause follows each read.
+func (s *Server) loadRoundStats(ctx context.Context, span heightSpan, pause time.Duration) ([]*roundStats, error) {
 	list := make([]*roundStats, span.count)
 	var previous *roundReports
 	revision := s.store.GetRevision()
@@ -132,6 +135,9 @@ func (s *Server) loadRoundStats(ctx context.Context, span heightSpan) ([]*roundS
 		})
 		if err != nil {
 			return nil, err
+		}
+		if pause > 0 && !ctxtime.Sleep(ctx, pause) {
+			return nil, ctx.Err()
 		}
 	}
 	return list, nil
