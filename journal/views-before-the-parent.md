@@ -57,7 +57,7 @@ Those now count from the leader's announcement. With 37 members and 2% loss, vie
 On 120 machines at 250 ms without a fault, 151 of 197 price heights then needed a leader instead of 9, and the price age rose from 1,261 / 2,266 to 1,535 / 3,493.
 A height that waits for its parent completes its set meanwhile, and is final in one delay. One that freezes early loses that, and made the next one freeze early too.
 I had seen such runs of 15 heights in a simulated timeline, and took their cost for noise. Members now require a sign of an attack: a reveal that its author did not send, two led heights in a row, or a failed leader.
-Two simulations with stalls at 250 ms now give the same figures as a build that never freezes early.
+Two simulations with stalls at 250 ms now give the same figures as a build that never freezes early, and the machines gave 1,089 / 1,559, with other changes.
 
 ## On real processes
 
@@ -89,10 +89,16 @@ A leader's frozen set has every timely member, so an early proposal contains eve
 | Lead, and show different drafts | That view fails after the parent, and it loses the role |
 | Lead view 2, and announce late | The view starts up to T/3 later than it could already cause |
 
+## Checks
+
+2,000 fresh seeds of 5 members passed at each of 1 s and 500 ms, and `search` made 2,332 runs without a violation. The stored seed of CO314 at 500 ms still fails.
+`slowest` ran for 3 minutes on 10 members at 1 s. Its result delays the restart at the launch, which skips the first 10 rounds. Started after the launch, it skipped nothing, and no round took over 2.4 s on four seeds.
+Neither tool has a tactic that aims at drafts.
+
 ## What remains
 
 - **The target of 2,500 ms at p99** needs no failed view and no slow client. A led height takes 350 ms of grace, 380 until the leader has the latest possible set, and 350 for three delays in which every honest vote is needed.
 - **The round after a handover** starts when that is published, and then waits 1.25 s for members that fetch it. It is late if both rounds take over 2.4 s. With delays of 160 ms, 4 of 24 seeds have such a round, and with 110 ms none of 12 had.
   A fix must open the slot before the handover is published, and messages do not name their committee.
-- **At 250 ms,** the two sequential votes of a led height exceed the period.
+- **At 250 ms,** the two sequential votes of a led height exceed the period. With one holder on 22 members, 64 of 200 rounds were skipped. At 400 ms, one was, and no round was late.
 - **CO300** stays. The floor of T is what includes a member whose link has just become slow.
