@@ -32,7 +32,7 @@ On four real validators ([script](../scripts/late-observations.py)), 100 was fir
 | Tried | Result |
 |---|---|
 | A limit of 1 s | 70 wrong prices at a latency of 550 ms, because a vendor's book is itself behind the market |
-| The old lead of 200 ms and 1.5 latencies | No firm price from 420 ms on. In the first reproduction (1.5 s), 62% of the results were within 5% instead of 94%. The margin now shrinks to 200 ms where it would make a response late, which gives 90% |
+| The old lead of 200 ms and 1.5 latencies | No firm price from 420 ms on. In the first reproduction (1.5 s), 62% of the results were within 5% instead of 94%. The margin now shrinks to 200 ms where it would make a response late, which gives 92% |
 | No widening against the observed drift | Not built. It would restore that share, but a rebound after the last poll would then miss the upper bound |
 | Late by age alone | Not built. Every round that starts early or falls back to its backup poll would lose all firm prices, which the lab's scenarios forbid |
 
