@@ -16,6 +16,7 @@ Each file records one design decision: the problem, every option with its number
 - [Led price heights](led-price-heights.md)
 - [Views before the parent](views-before-the-parent.md)
 - [One time budget per round](time-budget.md)
+- [The tail under benign faults](benign-tail.md)
 - [One agreement, or a closure](one-agreement.md)
 - [Overlapping rounds](overlap.md)
 - [Proven clock readings and the pacing clock](pacing-clock.md)
