@@ -21,6 +21,7 @@
 
 - *One committee.* `Height.Commit` removes the approvals outside a scheduling round, unless the tip has a pending change. A header schedules only with approvals of a quorum, from reports for its own round, and only on a parent without a pending change.
   A change that is pending at an honest member's tip is still pending at that slot's parent, because no slot opens above one that may hand over or drop it. So such a header has only faulty approvals, which are no quorum.
+  That missed a seal for another round than that of its quorum of commits: see [CO910](CO910-dropped-change-is-scheduled-unseen.md).
 - *Progress and inclusion.* The rule depends on the round alone, so faulty members can neither withhold anything from it nor show something to one member. A change of pairs is due for 4H rounds, needs 3H, and loses K - 2 < H of them.
 - *Upgrade.* Release 0.3.0 approves in those rounds. All members switch together, and the restart that follows discards the open slots.
 

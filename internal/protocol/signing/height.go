@@ -127,7 +127,7 @@ func (h *Height) Commit(round uint64, report chain.Reveal) bool {
 		return false
 	}
 
-	// MayHandOver relies on this. An approval beside a pending change schedules nothing.
+	// MayHandOver relies on this, unless a recent tip has had a pending change.
 	if h.state.tip.PendingCommitteeHash().IsZero() && !IsSchedulingRound(h.tip.Genesis, round) {
 		report.Approvals = nil
 	}

@@ -104,8 +104,18 @@ func (s *State) MayHandOver(h *Height, round uint64) bool {
 		return true
 	}
 	return slices.ContainsFunc(s.slots[:slices.Index(s.slots, h)], func(earlier *Height) bool {
-		maySchedule := IsSchedulingRound(s.tip.Genesis, earlier.GetRound()) && (earlier.price == nil || earlier.price.Pool.CanApprove())
+		mayHaveApprovals := IsSchedulingRound(s.tip.Genesis, earlier.GetRound()) || s.mayHaveRecentPendingChange()
+		maySchedule := mayHaveApprovals && (earlier.price == nil || earlier.price.Pool.CanApprove())
 		return maySchedule && round+1 >= s.tip.Genesis.ActivationRound(earlier.GetRound())
+	})
+}
+
+// mayHaveRecentPendingChange reports whether a member may have committed in an open slot on a tip with a pending change.
+// Its report approves that change in any round, and schedules it again if a header in between has dropped it.
+func (s *State) mayHaveRecentPendingChange() bool {
+	isIncomplete := len(s.recentHeaders) < s.tip.Genesis.WindowSize() && !s.recentHeaders[0].IsHandover()
+	return isIncomplete || slices.ContainsFunc(s.recentHeaders, func(header *chain.Header) bool {
+		return !header.PendingCommitteeHash.IsZero()
 	})
 }
 
