@@ -110,6 +110,8 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CO910](bugs/CO910-dropped-change-is-scheduled-unseen.md) | A dropped change could be scheduled again without a wait for its handover | fixed | `TestHandoverIsAwaitedAfterApprovalsOfADroppedChange` (`internal/protocol/signing`) |
+| [ST911](bugs/ST911-large-transcripts-are-never-repaired.md) | No peer supplied a large transcript for a repair | fixed | `TestRepairGetsATranscriptThatExceedsItsShareOfThePeriod` (`internal/protocol/blocksync`) |
 | [ST856](bugs/ST856-committee-read-races-with-its-write.md) | A read of a committee during its write reported a damaged copy | fixed | `TestReadOfACommitteeDuringItsWriteRewritesNoCopy` (`internal/store`) |
 | [ST855](bugs/ST855-start-syncs-every-transcript-directory.md) | A start synced every transcript directory | fixed | `TestStartSyncsOnlyTheRecentTranscriptDirectories` (`internal/store`) |
 | [ST854](bugs/ST854-proof-index-skips-backfilled-rounds.md) | The index of proofs never covered backfilled rounds | fixed | `TestIndexReturnsToBackfilledRoundsAndDamagedSlots` (`internal/store`) |

@@ -68,3 +68,14 @@ func TestNewestTranscriptIsOmittedIfItExceedsItsShareOfThePeriod(t *testing.T) {
 		})
 	}
 }
+
+// Peers are the only source of a validator that replaces a damaged transcript.
+func TestRepairGetsATranscriptThatExceedsItsShareOfThePeriod(t *testing.T) {
+	m := newMembers(chaintest.NewBuilder(120, 400, 1000).Tip.Committee)
+	server := Server{Period: 500 * time.Millisecond, StoredHeight: 200}
+	server.Enqueue(m, m.Peers[1], newSyncRequest(100, &wire.SyncRequest{IsRepair: true, IsProbe: true, WithTranscripts: true}))
+
+	jobs := releaseJobs(m, &server)
+	require.Len(t, jobs, 1)
+	require.True(t, jobs[0].Message.GetSyncRequest().GetWithTranscripts())
+}
