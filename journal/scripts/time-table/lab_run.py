@@ -10,6 +10,8 @@ from typing import Any
 
 Event = dict[str, Any]
 COUNTERS = ("running", "runnable", "disk", "steal", "host busy", "retransmissions")
+# A longer exchange has waited in a queue, and half of that wait would count as an offset.
+MAX_CLOCK_ROUND_TRIP_MS = 500
 
 
 def solve_clock_offsets(steps: list[Event]) -> dict[int, float]:
@@ -19,7 +21,7 @@ def solve_clock_offsets(steps: list[Event]) -> dict[int, float]:
               for step in steps if step["kind"] == "arrival" and (step["height"], int(step["detail"])) in sent_ms}
     leads = collections.defaultdict(list)
     for (height, sender, receiver), delay in delays.items():
-        if (height, receiver, sender) in delays:
+        if delay + delays.get((height, receiver, sender), float("inf")) <= MAX_CLOCK_ROUND_TRIP_MS:
             leads[receiver].append((sender, (delay - delays[height, receiver, sender]) / 2))
     offsets: dict[int, float] = collections.defaultdict(float)
     for _ in range(30):

@@ -15,6 +15,8 @@ const (
 	// minClockSampleCount lets the median of a host's samples outweigh a stall.
 	minClockSampleCount = 3
 	clockIterationCount = 30
+	// maxClockRoundTrip excludes the exchanges that waited in a queue. Half of that wait would count as an offset.
+	maxClockRoundTrip = 500 * time.Millisecond
 )
 
 // clockSample is one measurement of how far a host's clock is ahead of that of otherHost.
@@ -91,7 +93,8 @@ func (b *builder) listClockSamples(hostOf map[int]int) map[int][]clockSample {
 	for d := range arrivedAt {
 		inbound, hasInbound := getDelay(d)
 		outbound, hasOutbound := getDelay(delivery{commit{d.height, d.receiver}, d.sender})
-		if host, otherHost := hostOf[d.receiver], hostOf[d.sender]; hasInbound && hasOutbound && host != otherHost {
+		isUsable := hasInbound && hasOutbound && inbound+outbound <= maxClockRoundTrip
+		if host, otherHost := hostOf[d.receiver], hostOf[d.sender]; isUsable && host != otherHost {
 			samples[host] = append(samples[host], clockSample{otherHost, (inbound - outbound) / 2})
 		}
 	}

@@ -75,6 +75,19 @@ func TestClockCorrectionKeepsASlowHostSlow(t *testing.T) {
 	require.InDelta(t, 702, f.check(t).PriceAgeMs.P99, 0.1)
 }
 
+func TestInputQueueOfAnOverloadedHostIsNoClockOffset(t *testing.T) {
+	f := newFixtureOnHosts(t, true)
+	for _, step := range f.Steps {
+		if step.Kind == history.StepArrival && step.Node == 3 {
+			step.At += 2 * time.Second
+		}
+	}
+
+	report := f.check(t)
+	require.Empty(t, report.Violations)
+	require.InDelta(t, 140, report.HostClockOffsetMs.Max, 0.1)
+}
+
 func TestBreakdownNamesTheLateMemberOfTheSlowestRound(t *testing.T) {
 	const round, height = 7, 14
 	f := newFixture(t, "").publishRest()
