@@ -79,6 +79,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SO77](bugs/SO77-noisy-vendor.md) | a vendor with noisy errors unprices books that have few orders | open. It has returned with the sound price rules, and its test is now an expected failure of SO83: 227 reports are not firm instead of at most 2. | `TestKnownNoisyVendorUnpricesBooksWithFewOrders` (`internal/feed`) |
 | [SO82](bugs/SO82-noisy-rate-vendor.md) | one noisy vendor of a rate unprices directly quoted pairs | open. It has returned with the sound price rules, and its test is now an expected failure of SO92: 9 of 15 reports are not firm instead of none. | `TestKnownNoisyVendorOfARateUnpricesDirectBooks` (`internal/feed`) |
 | [OP304](costs-of-a-start.md) | A restart waited 2 s for absent members, which skipped rounds at short periods | open. It has returned with the [discovery](discovery.md#cost), whose wait of 3 s costs three rounds of 1 s after a power loss. That wait limits forks from old disks. | `TestPowerLossBesideAnAbsentMemberResumesAfterTheDiscovery` (`internal/protocol/scenarios/recovery`), which allows the wait |
+| [OP801](bugs/OP801-active-before-recovered.md) | A restarted validator reports `active` while it marks fresh values as stale | open | None |
 
 ## Assumptions
 
@@ -760,3 +761,4 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SC2](bugs/SC2-backlog-under-attack.md) | A Byzantine third caused a backlog at 1 s | fixed | `TestSilentLeadersAtEveryPriceHeightCauseNoBacklog` (`internal/protocol/scenarios/pacing`) |
 | [CO485](bugs/CO485-early-nullify-votes-fail-a-view.md) | Nullify votes sent in advance failed an honest leader's view | fixed | `TestEarlyNullifyVotesCannotFailAnHonestLeader` (`internal/protocol/scenarios/voting`) |
 | [CO810](bugs/CO810-early-member-fails-a-view.md) | A member that left the fast path early failed an honest leader's view | fixed | `TestMemberThatPrecedesTheLeaderAwaitsItsProposal` (`internal/protocol/scenarios/voting`) |
+| [RV802](bugs/RV802-queue-as-clock-offset.md) | The lab took an overloaded host's input queue for a clock offset | fixed | `TestInputQueueOfAnOverloadedHostIsNoClockOffset` (`internal/faulttest/lab/report`) |

@@ -75,3 +75,68 @@ No round was skipped, and no price or bound was wrong. Single reads at a gateway
 6. **A catch-up no longer makes the others late** (SC3), although they wait up to 1,400 ms for the returning members. It fetched only 7 rounds a second, on 37% of a core and an idle link. So one member counted only 8 s after its start (`recovery`), and one on a machine with over 100% steal served two rounds late (`deadline`).
 
 The lab's tracer sees the entries of a whole window (SC5).
+
+## After the first changes
+
+A second set of machines ran these, with none replaced. Its probe gave 1.3% / 14% / 30% steal. The binaries of 611306d9 and bbafdba7 also had the fix of CO800.
+
+### At 611306d9
+
+| | `crash` | `fast` | `mixed` | `wide` | `catch-up` | `attack` |
+|---|---|---|---|---|---|---|
+| **Price age p50 / p99** | 807 / 1,420 | 1,535 / 3,493 | 1,378 / 2,320 | 919 / 1,397 | 920 / 1,699 | 2,093 / 2,856 |
+| Commit sent | 6 / 18 / 137 | 13 / 49 / 384 | 3 / 13 / 92 | 1 / 3 / 263 | 1 / 3 / 207 | 3 / 8 / 66 |
+| Commits frozen | 318 / 325 / 419 | 373 / 428 / 635 | 383 / 462 / 590 | 351 / 374 / 419 | 331 / 382 / 436 | 346 / 372 / 451 |
+| Reveal sent | 438 / 451 / 617 | 601 / 635 / 909 | 789 / 829 / 855 | 538 / 558 / 621 | 558 / 572 / 627 | 1,093 / 1,115 / 1,170 |
+| Reveals frozen | 686 / 717 / 847 | 914 / 964 / 1,300 | 1,082 / 1,138 / 1,214 | 804 / 840 / 1,060 | 788 / 837 / 970 | 1,406 / 1,469 / 1,586 |
+| Price decided | 799 / 822 / 1,032 | 1,513 / 1,541 / 1,774 | 1,392 / 1,554 / 1,715 | 901 / 923 / 1,287 | 901 / 931 / 1,033 | 2,078 / 2,104 / 2,178 |
+| Client verified | 810 / 850 / 1,069 | 1,530 / 1,573 / 2,517 | 1,400 / 1,570 / 1,732 | 913 / 941 / 1,389 | 912 / 947 / 1,222 | 2,093 / 2,363 / 2,506 |
+| **Up to the 90%:** computing | 20% | 45% | 20% | 25% | 24% | 26% |
+| Threads waiting for a core | 47% | 103% | 25% | 24% | 24% | 35% |
+| Steal | 19% | 25% | 24% | 19% | 21% | 21% |
+| The whole machine computing | 100% | 123% | 57% | 56% | 56% | 75% |
+| Disk busy | 2% | 10% | 3% | 2% | 2% | 2% |
+| Sending, ms per period | 24 | 32 | 29 | 43 | 43 | 53 |
+| Median wait for commits; seal votes | 312; 179 | 357; 224 | 379; 409 | 349; 201 | 329; 197 | 343; 749 |
+| Median wait for reveals; price votes | 186; 99 | 306; 564 | 309; 313 | 254; 106 | 259; 103 | 320; 697 |
+| Rounds with a failed view | 14% | 90% | 97% | 10% | 7% | 100% |
+| CPU per round and validator | 181.2 | 109.9 | 161.3 | 233.3 | 230.4 | 222.4 |
+| Steal of the median; worst machine | 12%; 102% | 18%; 108% | 18%; 115% | 10%; 101% | 14%; 91% | 13%; 104% |
+| Skipped; late rounds | 0; 11 | 0; 149 | 0; 0 | 0; 0 | 0; 10 | 0; 0 |
+| `oracle-lab check` | **Failed** | **Failed** | Passed | Passed | **Failed** | Passed |
+
+- **One machine was overloaded without much steal.** Its validator committed last in half of the rounds of `crash`, `wide` and `catch-up`, and was awaited each time, so nearly half of the freezes of commits waited out the grace interval. It alone served the late rounds of `crash` and `catch-up`.
+  Those three columns therefore do not compare with the first table. The later runs gave that machine to a gateway.
+- **`fast` had regressed.** 151 of 197 price heights took a leader, against 9 before, because they failed their views ahead of their parent. A backlog then drained by 45 ms per round, and two slow validators fell up to 17 s behind. Two seals omitted the commit of one of them (KP14). 93183fb3 fixed the regression.
+- The members that returned in `catch-up` now counted in time.
+- **`wide` had 3 firm prices that were 50 to 71 bps off,** one of them with wrong bounds, among 280,000 results. The true prices had jumped after the final poll ([KN7](bugs/KN7-firm-reports-over-50-bps.md)).
+
+### At 8183c44e
+
+`healthy` and `wide` ran on a third set of machines, with an MTU of 1,500 and a probe of 1.4% / 13% / 30%.
+
+| | `healthy` | `fast` | `mixed` | `wide` |
+|---|---|---|---|---|
+| **Price age p50 / p99** | 467 / 596 | 1,089 / 1,559 | 1,306 / 1,980 | 585 / 1,375 |
+| Commit sent | 3 / 5 / 14 | 5 / 30 / 267 | 3 / 19 / 90 | 1 / 3 / 8 |
+| Commits frozen | 125 / 134 / 143 | 356 / 385 / 534 | 385 / 462 / 605 | 123 / 134 / 163 |
+| Reveal sent | 227 / 239 / 263 | 558 / 576 / 755 | 826 / 850 / 868 | 239 / 256 / 278 |
+| Reveals frozen | 366 / 388 / 402 | 879 / 914 / 1,118 | 1,047 / 1,150 / 1,212 | 452 / 509 / 602 |
+| Price decided | 459 / 481 / 494 | 1,074 / 1,100 / 1,353 | 1,312 / 1,485 / 1,661 | 564 / 584 / 625 |
+| Client verified | 465 / 486 / 520 | 1,084 / 1,120 / 1,451 | 1,326 / 1,525 / 1,678 | 579 / 601 / 695 |
+| **Up to the 90%:** computing | 13% | 38% | 19% | 21% |
+| Threads waiting for a core | 12% | 75% | 24% | 20% |
+| Steal | 20% | 23% | 23% | 19% |
+| The whole machine computing | 41% | 106% | 55% | 54% |
+| Disk busy | 2% | 7% | 3% | 2% |
+| Sending, ms per period | 17 | 23 | 27 | 39 |
+| Median wait for commits; seal votes | 121; 103 | 351; 200 | 381; 441 | 121; 116 |
+| Median wait for reveals; price votes | 139; 89 | 316; 179 | 309; 304 | 205; 105 |
+| Rounds with a failed view | 0% | 33% | 99% | 0% |
+| CPU per round and validator | 86.6 | 93.1 | 159.3 | 223.3 |
+| Steal of the median; worst machine | 12%; 79% | 16%; 122% | 13%; 109% | 11%; 77% |
+| Skipped; late rounds | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| `oracle-lab check` | Passed | Passed | Passed | Passed |
+
+`healthy` met its target, at 1.6 times the limit, but its worst machines also stalled less than in the first table. `wide` took 582 / 925 ms from round 4 on. It had one firm price that was 91 bps off, with wrong bounds; that one was not traced.
+Only one price height of `mixed` failed two views, against 8 or 9 before. `fast` and `mixed` still miss their targets: nearly every round of theirs waits out the grace interval for commits.
