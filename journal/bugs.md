@@ -45,10 +45,13 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SO272](bugs/SO272-return-after-a-step-unprices-quiet-books.md) | a wide book that returns after a step unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks` (`internal/feed`) |
 | [SO274](bugs/SO274-flicker-near-the-price-unprices-quiet-books.md) | a flicker near the price unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerNearThePriceUnpricesQuietBooks` (`internal/feed`) |
 | [SO280](bugs/SO280-fewer-firm-reports.md) | Fewer reports are firm than under the vote | open. One validator has 83% firm reports instead of 87% with three healthy vendors, and 96.7% instead of 97.9% with five. | `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`), with expected failures |
+| [SO281](bugs/SO281-same-dispersed-vendors.md) | Dispersed venues gave a firm price 62 bps off | partly fixed. With three shared vendors, bounds still missed by up to 63 bps in 24,000 simulated results, of which none was a wrong firm price. | `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestTwoOfThreeVendorsShowADispersion` (`internal/feed`) |
 | [SO283](bugs/SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`) |
 | [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`) |
 | [SO607](bugs/SO607-outlier-erases-a-crash.md) | One outlier erased a crash that the validators had already seen | partly fixed. An outlier that returns to the old price after one right book still hides that move, in 1 of 93,154 random reports. | `TestOutlierErasesNoEarlierMoveOfItsVendor`, `TestFrequentOutliersBesideFrozenVendorsHideNoMove`, and the expected failure `TestKnownOutlierThatUndoesAMoveHidesIt` (`internal/feed`) |
-| [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | partly fixed. Slow polls and stalled streams now give bounds. A sample that falls back to an earlier poll of a fast source still misses the start of a fall. | `TestBoundsOfSlowPollsContainTheStartOfAFall`, `TestBoundsOfABusyHostContainTheStartOfAFall`, and the expected failure `TestKnownEarlySampleMissesTheStartOfAFall` (`internal/feed`) |
+| [SO931](bugs/SO931-two-wrong-vendors-look-dispersed.md) | Two of three vendors that are wrong in different pairs remove all firm prices | open. The bounds are right, and 2% apart. | The expected failure `TestKnownTwoVendorsThatAreWrongInDifferentPairsShowADispersion` (`internal/feed`) |
+| [SC930](bugs/SC930-future-timestamp-makes-a-stream-late.md) | One timestamp from the future makes a timely stream late | open. The stream supports only bounds, for 40 minutes after an error of 2 s. | The expected failure `TestKnownFutureTimestampMakesAStreamLate` (`internal/feed`) |
+| [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | partly fixed. Slow polls and stalled streams now give bounds. A sample that falls back to an earlier poll of a fast source, or follows a stall of up to 1.4 s, still misses the start of a fall. | `TestBoundsOfSlowPollsContainTheStartOfAFall`, `TestBoundsOfABusyHostContainTheStartOfAFall`, and the expected failures `TestKnownEarlySampleMissesTheStartOfAFall` and `TestKnownShortStallMissesTheStartOfAFall` (`internal/feed`) |
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | partly fixed. A reachable gateway or non-member now prevents it. Without one, an unreviewed proof says that no rule keeps both Agreement and Deadline | `TestGatewayKeepsOldDisksWithSlowClocksFromSigningARoundAgain` (`internal/protocol/replica`), and the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
 | [DA600](bugs/DA600-dashboard.md) | The dashboard showed an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | partly fixed. DA603, DA604 and two parts of DA606 remain | `sdk/typescript/test/dashboard/missing-data.test.ts`, with expected failures for DA603, DA604 and DA606 |
@@ -660,7 +663,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SO610](bugs/SO610-estimate-stays-at-the-frozen-price.md) | Members that had seen a crash still estimated the frozen price | fixed | `TestEstimateFollowsAMoveThatNoLaterOrderRefutes` (`internal/feed`) |
 | [SO750](bugs/SO750-short-stall-unprices-quiet-pairs.md) | A lull of 5 s between two samples removed the estimate of every quiet pair | fixed | `TestLullOfBusyPairsLeavesAQuietPairPriced` (`internal/feed`) |
 | [SO605](bugs/SO605-restart-forgets-the-right-vendor.md) | After a graceful restart, frozen vendors set a firm price until the right vendor's first message | fixed | `TestFrozenBooksSetNoPriceAfterAGapInTheRightStream`, `TestBulkTickerDecidesWhetherAShortGapHidesAMove` (`internal/feed`) |
-| [SO281](bugs/SO281-same-dispersed-vendors.md) | Dispersed venues gave a firm price 62 bps off | fixed | `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestTwoOfThreeVendorsShowADispersion` (`internal/feed`) |
 | [SO751](bugs/SO751-reconnection-unprices-quiet-pairs.md) | Each reconnection without snapshots removed the estimate of quiet pairs | fixed | `TestImmediateReconnectionLeavesAQuietPairPriced` (`internal/feed`) |
 | [SO754](bugs/SO754-one-slow-vendor-gets-no-drift.md) | Beside frozen vendors, the slow polls of the right one got no drift | fixed | `TestBoundsContinueTheFallOfTheOnlyVendorThatIsNotFrozen` (`internal/feed`) |
 | [SO755](bugs/SO755-dip-delays-a-gap.md) | A real dip in one pair delayed the price of every other pair after a gap | fixed | `TestSmallDipDelaysNoPriceAfterALargeGap` (`internal/feed`) |

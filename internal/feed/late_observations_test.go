@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
@@ -166,5 +168,43 @@ func TestKnownEarlySampleMissesTheStartOfAFall(t *testing.T) {
 		price := SampleFirmPrices(s.feed, s.pairs)[0]
 		knownbug.ExpectFailure(t, "SC1", findPriceError(price, getPrice(sampleAt)))
 		requirePrice(t, 100, price)
+	})
+}
+
+// The streams stall just after a heartbeat, and a fall begins with the stall.
+func TestKnownShortStallMissesTheStartOfAFall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stallDuration = 1300 * time.Millisecond
+		vendor := newTrackingVendor(newConstantPath(100), getBusyOrderTime)
+		s := startScriptedTest(t, vendor, vendor, vendor)
+		s.sampleUntil(2 * time.Minute)
+		time.Sleep(stallDuration)
+		price := SampleFirmPrices(s.feed, s.pairs)[0]
+		knownbug.ExpectFailure(t, "SC1", findPriceError(price, newFallingPath(0)(stallDuration)))
+		requirePrice(t, 100, price)
+	})
+}
+
+// One of two timely streams dates its messages 2 s ahead for one second.
+func TestKnownFutureTimestampMakesAStreamLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const faultAt, lead = time.Minute, 2 * time.Second
+		faulty := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+			// A price that is constant for 10 minutes has no estimate.
+			book := newStreamQuote(100+elapsed.Minutes()*1e-6, elapsed)
+			if book.Timestamp = virtualStart.Add(elapsed); elapsed > faultAt && elapsed <= faultAt+time.Second {
+				book.Timestamp = book.Timestamp.Add(lead)
+			}
+			return bookMap{"X-USD": book}
+		}}
+		s := startScriptedTest(t, faulty, newTrackingVendor(newConstantPath(100), getBusyOrderTime))
+		requirePrice(t, 100, s.sampleUntil(faultAt))
+		var violation error
+		if s.sampleUntil(faultAt+5*time.Minute) == chain.NoPrice {
+			violation = errors.New("two timely streams give no firm price 5 minutes after a wrong timestamp")
+		}
+		knownbug.ExpectFailure(t, "SC930", violation)
+		RequireLateBounds(t, s.feed, 100, lead)
+		requirePrice(t, 100, s.sampleUntil(faultAt+42*time.Minute))
 	})
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // sampleBesideDispersedPairs returns the report of X-USD, whose five books are offsetsBps from 100. In the other pairs, the
@@ -97,6 +99,38 @@ func TestTwoOfThreeVendorsShowADispersion(t *testing.T) {
 		}
 		s := startScriptedTest(t, vendors...)
 		requirePrice(t, 0, s.sampleUntil(time.Minute))
+		requireBounds(t, s.feed, 100, 205)
+	})
+}
+
+// Each of two vendors is 1.5% off in 8 pairs, in which the other two agree.
+func TestKnownTwoVendorsThatAreWrongInDifferentPairsShowADispersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const wrongPairCount = 8
+		var pairs []string
+		for index := range 2 * wrongPairCount {
+			pairs = append(pairs, fmt.Sprintf("W%02d-USD", index))
+		}
+		var vendors []scriptedVendor
+		for vendorIndex := range 3 {
+			vendors = append(vendors, scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+				books := bookMap{"X-USD": newBook(100, 2, elapsed)}
+				for index, pair := range pairs {
+					if books[pair] = books["X-USD"]; index/wrongPairCount == vendorIndex {
+						books[pair] = newBook(101.5, 2, elapsed)
+					}
+				}
+				return books
+			}})
+		}
+		s := startScriptedTest(t, vendors...)
+		s.pairs = append(s.pairs, pairs...)
+		s.feed.SetPairs(s.pairs)
+		var violation error
+		if s.sampleUntil(time.Minute) == chain.NoPrice {
+			violation = errors.New("X-USD has no firm price, although all three vendors agree on it")
+		}
+		knownbug.ExpectFailure(t, "SO931", violation)
 		requireBounds(t, s.feed, 100, 205)
 	})
 }

@@ -1,8 +1,8 @@
 # SC1: old polls gave firm prices in a falling market
 
-- **State:** partly fixed. A sample that falls back to an earlier poll of a fast source still misses the start of a fall.
+- **State:** partly fixed. A sample that falls back to an earlier poll of a fast source, or follows a stall of up to 1.4 s, still misses the start of a fall.
 - **Found by:** a full-size run, and then an independent tester (a model)
-- **Test:** `TestBoundsOfLateObservationsContainAFallingMarket`, `TestBoundsOfSlowPollsContainTheStartOfAFall`, `TestBoundsOfABusyHostContainTheStartOfAFall`, and the expected failure `TestKnownEarlySampleMissesTheStartOfAFall` (`internal/feed`)
+- **Test:** `TestBoundsOfLateObservationsContainAFallingMarket`, `TestBoundsOfSlowPollsContainTheStartOfAFall`, `TestBoundsOfABusyHostContainTheStartOfAFall`, and the expected failures `TestKnownEarlySampleMissesTheStartOfAFall` and `TestKnownShortStallMissesTheStartOfAFall` (`internal/feed`)
 
 With responses that took 1.5 s in a fall of 50 bps a second, 52 of 62 firm prices were wrong, by up to 145 bps.
 

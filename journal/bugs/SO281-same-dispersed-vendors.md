@@ -1,6 +1,6 @@
 # SO281: five dispersed venues on one side of the market gave a firm price
 
-- **State:** fixed
+- **State:** partly fixed. With three shared vendors, bounds still missed by up to 63 bps in 24,000 simulated results, of which none was a wrong firm price. [SO931](SO931-two-wrong-vendors-look-dispersed.md) has those seeds, which also gave 3 wrongful liquidations. That miss is not traced, and has no expected failure.
 - **Found by:** the evaluation of interval fusion
 - **Test:** `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestFastClockHidesNoDispersion`, `TestTwoOfThreeVendorsShowADispersion`, `TestAgreeingBooksAtAPegStayFirmBesideDispersedPairs`, `TestNetworkAccuracy`
 
