@@ -1,9 +1,10 @@
 # Where the time goes
 
-120 validators saturate one machine of 32 cores, so two questions need a machine for each validator:
+120 validators saturate one machine of 32 cores, so three questions need a machine for each validator:
 
 1. Where does a round's time go at full size after the closure and the coded reveals, and why are the slowest rounds slow?
 2. Do rounds still become late under attack (SC2), or while a fifth of the members catches up at 4,000 pairs (SC3)?
+3. Which targets does the code meet after the changes that the first table led to, and how much of the gain remains when the old and the new build alternate on the same machines?
 
 [Limits on machines](limits-on-machines.md) goes past these scenarios.
 
