@@ -51,6 +51,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SO607](bugs/SO607-outlier-erases-a-crash.md) | One outlier erased a crash that the validators had already seen | partly fixed. An outlier that returns to the old price after one right book still hides that move, in 1 of 93,154 random reports. | `TestOutlierErasesNoEarlierMoveOfItsVendor`, `TestFrequentOutliersBesideFrozenVendorsHideNoMove`, and the expected failure `TestKnownOutlierThatUndoesAMoveHidesIt` (`internal/feed`) |
 | [SO931](bugs/SO931-two-wrong-vendors-look-dispersed.md) | Two of three vendors that are wrong in different pairs remove all firm prices | open. The bounds are right, and 2% apart. | The expected failure `TestKnownTwoVendorsThatAreWrongInDifferentPairsShowADispersion` (`internal/feed`) |
 | [SC930](bugs/SC930-future-timestamp-makes-a-stream-late.md) | One timestamp from the future makes a timely stream late | open. The stream supports only bounds, for 40 minutes after an error of 2 s. | The expected failure `TestKnownFutureTimestampMakesAStreamLate` (`internal/feed`) |
+| [SC932](bugs/SC932-distant-stream-is-late.md) | A timely stream without timestamps is late if its round trip exceeds 400 ms | open. Depending on the phase of its pings, it supports only bounds. | The expected failure `TestKnownDistantStreamWithoutTimestampsIsLate` (`internal/feed`) |
 | [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | partly fixed. Slow polls and stalled streams now give bounds. A sample that falls back to an earlier poll of a fast source, or follows a stall of up to 1.4 s, still misses the start of a fall. | `TestBoundsOfSlowPollsContainTheStartOfAFall`, `TestBoundsOfABusyHostContainTheStartOfAFall`, and the expected failures `TestKnownEarlySampleMissesTheStartOfAFall` and `TestKnownShortStallMissesTheStartOfAFall` (`internal/feed`) |
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | partly fixed. A reachable gateway or non-member now prevents it. Without one, an unreviewed proof says that no rule keeps both Agreement and Deadline | `TestGatewayKeepsOldDisksWithSlowClocksFromSigningARoundAgain` (`internal/protocol/replica`), and the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |

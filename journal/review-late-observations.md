@@ -11,6 +11,8 @@ Each run had four real validators and mock vendors on loopback. The delays come 
 |---|--:|---|
 | Three streams with round trips of 300 ms; of 600 ms | 1; 1 | 11 of 11 rounds are firm in each |
 | Three polled vendors with round trips of 300 ms, at a period of 1 s | 1 | 21 of 21 are firm |
+| The same with 540 ms, at a period of 2 s | 1 | 11 of 11 are firm |
+| **Only OKX and Binance, with round trips of 300, 600 and 900 ms** | 3 each | **No firm price in 0, 1 and 2 runs:** [SC932](bugs/SC932-distant-stream-is-late.md) |
 | A fall, and no delay | 1 | 11 of 11 are firm and right |
 | A fall in a reconnection of 0.2 s; no fall ([script](scripts/short-gap.py)) | 1; 1 | No result in 3 rounds; 3 of 3 are firm |
 | Requests stall for 3 s before a fall, also with `min_interval = "1s"`; they stall across the sample | 2; 1 | The bounds contain the market; they miss by 35 bps |
@@ -46,6 +48,5 @@ These were reviewed by reading.
 
 - A stream's round trip bounds its delay, so a stream that is late from its start could count as late.
 - A vendor whose clock steps back should have the effect of SC930, and so should polled sources.
-- A Binance stream has no timestamps. With a round trip over 400 ms it should be late in part of each second, which matters beside only one other vendor.
 - The gap check at Gate, HTX and KuCoin, planned replacements of connections, and several connections of one stream.
 - The lab, the presets on real processes, and the yielding readers under load.

@@ -208,3 +208,30 @@ func TestKnownFutureTimestampMakesAStreamLate(t *testing.T) {
 		requirePrice(t, 100, s.sampleUntil(faultAt+42*time.Minute))
 	})
 }
+
+// Two streams without timestamps answer every ping after 600 ms, and the sample precedes a pong by 100 ms.
+func TestKnownDistantStreamWithoutTimestampsIsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const startAt, step, roundTrip = 2 * time.Minute, 100 * time.Millisecond, 600 * time.Millisecond
+		vendor := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newStreamQuote(100, elapsed)} }}
+		s := startScriptedTest(t, vendor, vendor)
+		requirePrice(t, 100, s.sampleUntil(startAt))
+		for elapsed := step; elapsed < gapPeriod+roundTrip; elapsed += step {
+			time.Sleep(step)
+			for _, current := range s.feed.sources {
+				book := newStreamQuote(100, startAt+elapsed)
+				book.Symbol, book.ReceivedAt = "X-USD", time.Now()
+				current.table.HandleQuote(book)
+				if elapsed%time.Second == roundTrip {
+					current.table.HandleHeartbeat(time.Now().Add(-roundTrip))
+				}
+			}
+		}
+		var violation error
+		if SampleFirmPrices(s.feed, s.pairs)[0] == chain.NoPrice {
+			violation = errors.New("two streams with a round trip of 600 ms give no firm price")
+		}
+		knownbug.ExpectFailure(t, "SC932", violation)
+		RequireLateBounds(t, s.feed, 100, time.Second+roundTrip)
+	})
+}
