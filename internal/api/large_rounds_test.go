@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"fmt"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,6 +17,7 @@ import (
 	"github.com/pico-markets/oracle/internal/api/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // newEmptyServer returns a server without a listener.
@@ -95,6 +98,59 @@ func TestReplaysLoadRoundsInAscendingPassesAndFreeTheirSlots(t *testing.T) {
 		synctest.Wait()
 		require.Empty(t, queue.rounds)
 		require.Zero(t, queue.loaderCount)
+	})
+}
+
+func TestStreamThatWaitsDuringATruncationSendsNoRoundOfTheNewBranch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := NewValidatorLimits()
+		limits.MaxBulkRequests, limits.CachedRounds = 1, 1
+		builder := chaintest.NewBuilder(4, 2, 1000)
+		server, rounds := newEmptyServer(t, limits, builder.Tip.Genesis), builder.ExtendWithoutTranscripts(5)
+		require.NoError(t, server.store.Append(rounds...))
+		releaseSlot, err := server.acquireBulkSlots(t.Context(), constantCost)
+		require.NoError(t, err)
+
+		stream, response := newSubscriber(server, 3), httptest.NewRecorder()
+		stream.writer, stream.selected = response, representation{isBinary: true}
+		var request sync.WaitGroup
+		request.Go(func() { _, err = stream.sendNextRound(t.Context()) })
+		synctest.Wait()
+		// The stream cannot tell these rounds from those of another branch.
+		require.NoError(t, server.store.Truncate(rounds[0].Header.Height))
+		require.NoError(t, server.store.Append(rounds[1:]...))
+		releaseSlot()
+		request.Wait()
+		require.ErrorIs(t, err, errSyncing)
+		require.Empty(t, response.Body.Bytes())
+	})
+}
+
+func TestKnownSlowSubscribersAtRecentRoundsDelayAResumedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pairCount, roundCount, slowReaderCount, writeDuration = 4000, 6, 4, 2 * time.Second
+		server := newServerWithRounds(t, NewValidatorLimits(), pairCount, roundCount)
+		loadRound := func(from uint64) *subscriber {
+			stream := newSubscriber(server, from)
+			_, _, err := stream.findNextRound(t.Context(), representation{pairs: []string{}})
+			require.NoError(t, err)
+			return stream
+		}
+		var writes sync.WaitGroup
+		defer writes.Wait()
+		for from := range uint64(slowReaderCount) {
+			stream := loadRound(from + 1)
+			writes.Go(func() { time.Sleep(writeDuration); stream.releaseRound() })
+		}
+		startedAt := time.Now()
+		loadRound(slowReaderCount + 1).releaseRound()
+		delay := time.Since(startedAt)
+		var violation error
+		if delay >= writeDuration/2 {
+			violation = fmt.Errorf("%d slow readers delayed the stream by %s, expected under %s", slowReaderCount, delay, writeDuration/2)
+		}
+		knownbug.ExpectAtMost(t, "ST942", "the delay of the resumed stream", delay, writeDuration)
+		knownbug.ExpectFailure(t, "ST942", violation)
 	})
 }
 

@@ -197,13 +197,13 @@ func (u *subscriber) releaseRound() {
 
 func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error) {
 	s := u.server
-	// After a truncation, later rounds may not extend those that were sent.
-	if s.store.GetRevision() != u.revision {
-		return false, errSyncing
-	}
 	isLatest := u.from == 0 || !s.isHistory(u.from)
 	round, age, err := u.findNextRound(ctx, u.selected)
 	defer u.releaseRound()
+	// After a truncation, later rounds may not extend those that were sent. The check follows the read, which can wait for seconds.
+	if s.store.GetRevision() != u.revision {
+		return false, errSyncing
+	}
 	if round == nil {
 		return false, err
 	}
