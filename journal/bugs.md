@@ -36,6 +36,8 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [KP21](bugs/KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. A member on 1 Mbit/s receives a missed round from most of its peers. Faulty members can cause repeated builds of a block, and with packet loss sometimes fail an honest leader. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/protocol/scenarios`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/protocol/scenarios/sync`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/protocol/scenarios/sync`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`) (`cmd/oracle-sim`) |
 | [OP301](costs-of-a-start.md) | The documented rolling restart unprices pairs, so its test can fail intermittently (RV12) | partly fixed. With `oracle ok-to-stop`, no pair lost its bounds in 136 rounds at 4,000 pairs, but up to 74 thin pairs lost their firm price. That loss is [an assumption](review-unlinked-rounds.md#the-proof-for-op301) while the member is absent. Its warm-up of up to 10 s prolongs it. In one of 99 small runs, one pair had no price for a round, which is not traced and did not recur in 350. | `TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice` (`test`), `TestFirmPriceThatNeedsOneMemberIsLostWithItsReport` (`chain`) |
 | [OP423](proposals-through-the-network.md#removals-beside-other-changes) | A removal that gets its quorum while another change is pending takes effect one epoch later (also KN21) | partly fixed. A listing is pending only in the last tenth of an epoch, also if it is approved as a file. A change of members can be pending for the whole epoch. | `TestListingThatIsApprovedAsAFileLeavesTheHandoverToARemoval`, and `TestRemovalIsApprovedBesideAPendingListing`, which asserts today's behavior (`internal/proposals`) |
+| [OP941](bugs/OP941-socket-stays-non-blocking.md) | A node makes a socket non-blocking that it shares with its parent | open | expected failure: `TestKnownSocketOfTheParentProcessStaysNonBlocking` (`internal/support/logqueue`) |
+| [ST942](bugs/ST942-slow-subscribers-delay-resumed-streams.md) | With thousands of pairs, slow subscribers delay a stream that resumes | open | expected failure: `TestKnownSlowSubscribersAtRecentRoundsDelayAResumedOne` (`internal/api`) |
 | [SO83](bugs/SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | open. Beside a noisy vendor, 227 of 260 reports are not firm in a calm market, and 125 of 130 in a trend. | `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
 | [SO92](bugs/SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | open. 9 of 15 reports are not firm. | `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
 | [SO134](bugs/SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | open. None of 16 reports is firm. | `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
@@ -117,6 +119,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 |---|---|---|---|
 | [CO910](bugs/CO910-dropped-change-is-scheduled-unseen.md) | A dropped change could be scheduled again without a wait for its handover | fixed | `TestHandoverIsAwaitedAfterApprovalsOfADroppedChange` (`internal/protocol/signing`) |
 | [ST911](bugs/ST911-large-transcripts-are-never-repaired.md) | No peer supplied a large transcript for a repair | fixed | `TestRepairGetsATranscriptThatExceedsItsShareOfThePeriod` (`internal/protocol/blocksync`) |
+| [ST940](bugs/ST940-waiting-stream-survives-a-truncation.md) | A stream that waited during a truncation sent a round of the new branch | fixed | `TestStreamThatWaitsDuringATruncationSendsNoRoundOfTheNewBranch` (`internal/api`) |
 | [ST856](bugs/ST856-committee-read-races-with-its-write.md) | A read of a committee during its write reported a damaged copy | fixed | `TestReadOfACommitteeDuringItsWriteRewritesNoCopy` (`internal/store`) |
 | [ST855](bugs/ST855-start-syncs-every-transcript-directory.md) | A start synced every transcript directory | fixed | `TestStartSyncsOnlyTheRecentTranscriptDirectories` (`internal/store`) |
 | [ST854](bugs/ST854-proof-index-skips-backfilled-rounds.md) | The index of proofs never covered backfilled rounds | fixed | `TestIndexReturnsToBackfilledRoundsAndDamagedSlots` (`internal/store`) |
