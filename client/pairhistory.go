@@ -65,6 +65,7 @@ func (c *Client) GetPriceHistory(ctx context.Context, pair string, from uint64, 
 // readPairResults returns 1 to limit consecutive results, from as many pages as it takes. It omits the error of a later page,
 // which the caller's next read then gets.
 func (c *Client) readPairResults(ctx context.Context, pair string, from uint64, limit int) (results []pairResult, _ error) {
+	firstRound, truncations := from, c.reportedTruncations.Load()
 	for pageLimit := c.computePageLimit(); len(results) < limit; from = results[len(results)-1].header.Round + 1 {
 		pageLimit = min(pageLimit, limit-len(results))
 		page, err := readShrinkingPage(ctx, &pageLimit, func(limit int) ([]pairResult, error) {
@@ -75,6 +76,10 @@ func (c *Client) readPairResults(ctx context.Context, pair string, from uint64, 
 		})
 		if err != nil && (len(results) == 0 || ctx.Err() != nil || cmp.Or(c.trust.CheckRoot(), c.checkTruncation(ctx)) != nil) {
 			return nil, err
+		}
+		// A truncation that has been acknowledged since the first page may have dropped rounds of results.
+		if len(results) > 0 && c.reportedTruncations.Load() != truncations {
+			return c.readPairResults(ctx, pair, firstRound, limit)
 		}
 		if results = append(results, page...); len(page) < pageLimit {
 			break

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/client"
@@ -92,5 +93,37 @@ func TestHistoryPageHasFewerRoundsWithManyPairs(t *testing.T) {
 		_, err = oracle.GetAverage(t.Context(), "BTC-USD", from, from.Add(time.Hour))
 		require.ErrorIs(t, err, client.ErrNotPublished)
 		require.Equal(t, []uint64{64, 64, 64}, listLimits()[:3])
+	})
+}
+
+func TestPriceHistoryHasNoDroppedRoundAfterATruncationBetweenItsPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundCount, droppedCount, limit = 20, 5, 24
+		network := newTruncatingNetwork(roundCount)
+		var oracle *client.Client
+		truncateChain := sync.OnceFunc(func() {
+			restart := network.truncate(droppedCount)
+			_, err := oracle.GetLatestRound(t.Context())
+			assert.NoError(t, err)
+			assert.NoError(t, oracle.AcknowledgeTruncation(restart))
+		})
+		options := client.Options{OnTruncation: func(*client.TruncatedError) {}}
+		oracle = newMemoryClient(t, network.Network, options, func(request *http.Request) (*http.Response, error) {
+			// The timeout lowers the page to 3 rounds, so the pages before round 19 hold 3 dropped rounds.
+			if parseParameter(request, "limit") == limit {
+				<-request.Context().Done()
+				return nil, request.Context().Err()
+			} else if parseParameter(request, "from") == 19 {
+				truncateChain()
+			}
+			return network.serveRequest(request)
+		})
+		entries, err := oracle.GetPriceHistory(t.Context(), "BTC-USD", 1, limit)
+		require.NoError(t, err)
+		var numbers []uint64
+		for _, entry := range entries {
+			numbers = append(numbers, entry.Round)
+		}
+		require.Equal(t, []uint64{14, 15, 21, 22}, numbers[13:])
 	})
 }

@@ -119,6 +119,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 |---|---|---|---|
 | [CO910](bugs/CO910-dropped-change-is-scheduled-unseen.md) | A dropped change could be scheduled again without a wait for its handover | fixed | `TestHandoverIsAwaitedAfterApprovalsOfADroppedChange` (`internal/protocol/signing`) |
 | [ST911](bugs/ST911-large-transcripts-are-never-repaired.md) | No peer supplied a large transcript for a repair | fixed | `TestRepairGetsATranscriptThatExceedsItsShareOfThePeriod` (`internal/protocol/blocksync`) |
+| [CL943](bugs/CL943-price-history-joins-two-branches.md) | `GetPriceHistory` joined the pages from before and after a truncation | fixed | `TestPriceHistoryHasNoDroppedRoundAfterATruncationBetweenItsPages` (`client`) |
 | [ST940](bugs/ST940-waiting-stream-survives-a-truncation.md) | A stream that waited during a truncation sent a round of the new branch | fixed | `TestStreamThatWaitsDuringATruncationSendsNoRoundOfTheNewBranch` (`internal/api`) |
 | [ST856](bugs/ST856-committee-read-races-with-its-write.md) | A read of a committee during its write reported a damaged copy | fixed | `TestReadOfACommitteeDuringItsWriteRewritesNoCopy` (`internal/store`) |
 | [ST855](bugs/ST855-start-syncs-every-transcript-directory.md) | A start synced every transcript directory | fixed | `TestStartSyncsOnlyTheRecentTranscriptDirectories` (`internal/store`) |

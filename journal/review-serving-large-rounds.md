@@ -9,6 +9,7 @@ A model that had not written them read 66128f67 to 420799d6 and 8f4de8c8, and te
 | [ST940](bugs/ST940-waiting-stream-survives-a-truncation.md): a waiting stream survives a truncation | Older than these commits | Fixed |
 | [OP941](bugs/OP941-socket-stays-non-blocking.md): a shared socket stays non-blocking | 039e413c | Open |
 | [ST942](bugs/ST942-slow-subscribers-delay-resumed-streams.md): slow subscribers delay a resumed stream | 2a2d5473 | Open |
+| [CL943](bugs/CL943-price-history-joins-two-branches.md): `GetPriceHistory` joins two branches. Only a unit test has shown it | 04a5a825 | Fixed |
 
 ## What held on real processes
 
@@ -22,7 +23,7 @@ A model that had not written them read 66128f67 to 420799d6 and 8f4de8c8, and te
 
 ## Leads that were not tested
 
-- `GetPriceHistory` joins pages without comparing their hashes. If another goroutine or process acknowledges a truncation between two pages, one list could hold both branches.
+- The iterators and averages of both SDKs also join pages. They were not tested with a truncation that is acknowledged between two pages.
 - `GetPriceHistory` omits the error of a later page, so its list can be short although an endpoint has more. The iterator and the commands continue after the last entry, and then get that error.
 - A gateway retries missing transcripts by range, and a stream with transcripts now waits for them at old rounds too. Both were only read.
 - No power loss was injected after a start that had synced only 32 transcript directories. `moveFirstHeight`, damaged archives and the TypeScript SDK's pages were only read.
