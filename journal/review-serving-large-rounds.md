@@ -21,6 +21,13 @@ A model that had not written them read 66128f67 to 420799d6 and 8f4de8c8, and te
 | A file, a pipe and a terminal as the standard error, three runs each | The parent's descriptor stayed blocking |
 | SIGQUIT with 548 goroutines, and `cat` as the reader, two runs each | The dump was whole in a file and a pipe. A terminal got 496 and 536 goroutines, and a socket 492 and 524. KN22 lists this cost |
 
+## The new tests
+
+The new tests of Go passed 10 times with `-race` and 10 times with `-cpu 1`. Nine whose results could depend on the scheduler passed 200 times more.
+Their waits are in virtual time, except for a limit of 2 minutes on a child process.
+
+The successors of the expected failures require the fixed behavior. That of ST601 no longer requires that the cache keeps the last 7 rounds of 4,000 pairs, because it tests only rounds that a subscriber holds.
+
 ## Leads that were not tested
 
 - The iterators and averages of both SDKs also join pages. They were not tested with a truncation that is acknowledged between two pages.
