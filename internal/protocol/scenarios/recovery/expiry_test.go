@@ -97,3 +97,17 @@ func TestBackwardStepOfOneClockEndsNoFence(t *testing.T) {
 		require.NotNil(t, scenarios.RunAttack(t, &config).FindRound(5))
 	}
 }
+
+// Members 0 and 1 start with clocks that are an hour ahead, so the answers of each keep the other fenced. The quorum needs both.
+func TestConfirmedCorrectionOfFastClocksLowersTheFence(t *testing.T) {
+	const startAt, correctedAt = 2*scenarios.Period + 10*time.Second, 2*scenarios.Period + 20*time.Second
+	config := sim.NewConfig(4)
+	config.Rounds, config.Liveness = 8, sim.LivenessNone
+	config.Faults = []sim.Fault{
+		{At: startAt - 3*time.Second, Nodes: []int{3}, Effect: sim.Crash{}},
+		{At: startAt - 2*time.Second, Duration: 2 * time.Second, Nodes: []int{0, 1}, Effect: sim.Crash{}},
+		{At: startAt - time.Second, Duration: correctedAt - startAt + time.Second, Nodes: []int{0, 1},
+			Effect: sim.ClockStep{Min: time.Hour, Max: time.Hour}},
+	}
+	require.NotNil(t, scenarios.RunAttack(t, &config).FindRound(4))
+}
