@@ -94,7 +94,7 @@ func (g *gateway) prepareStream(ctx context.Context, u *upstream) error {
 	}
 	tip, jump := g.store.LatestHeader(), g.syncer.Jump
 	if !u.gapSince.IsZero() && u.gapHeight == tip.Height && tip.Height > 0 && time.Since(u.gapSince) >= gapTimeout {
-		jump = g.syncer.JumpAcrossRestart
+		jump = g.jumpAcrossRestart
 	} else if g.genesis.RoundAt(g.now().UnixMilli()) < tip.Round+verification.MinJumpRounds {
 		return nil
 	}
@@ -109,6 +109,11 @@ func (g *gateway) prepareStream(ctx context.Context, u *upstream) error {
 	}
 	g.logger.Debug("cannot take the upstream's newest round first, fetching every round", "upstream", u.label, "error", err)
 	return nil
+}
+
+// jumpAcrossRestart gives the other upstreams a second gapTimeout, because the first can pass during the halt before a restart.
+func (g *gateway) jumpAcrossRestart(ctx context.Context, source historysync.HTTPSource, number uint64) error {
+	return g.syncer.JumpAcrossRestart(ctx, source, number, func() { ctxtime.Sleep(ctx, gapTimeout) })
 }
 
 // followStream returns no error once the stream is redundant or far behind the store.

@@ -14,7 +14,8 @@ import (
 
 // JumpAcrossRestart is JumpOverGap that also passes a restart whose first round or hashes source lacks. The stored rounds that cannot
 // precede the new one become orphans. Without a proof, the others are missing until fetched hashes link them.
-func (s *Syncer) JumpAcrossRestart(ctx context.Context, source HTTPSource, number uint64) error {
+// waitForOtherSources precedes that case, and follows the verification of the round. The jump is omitted if the tip moves meanwhile.
+func (s *Syncer) JumpAcrossRestart(ctx context.Context, source HTTPSource, number uint64, waitForOtherSources func()) error {
 	tip := s.store.LatestHeader()
 	err := s.JumpOverGap(ctx, source, number)
 	// The checkpoint's round is compared before any later one is stored.
@@ -30,6 +31,10 @@ func (s *Syncer) JumpAcrossRestart(ctx context.Context, source HTTPSource, numbe
 	keptHeight := min(tip.Height, first.Height-2, jump.Round.Header.Height-verification.MinBranchJumpHeight)
 	switch searchErr := search.findNewestAncestor(ctx, tip.Height); {
 	case IsAbsent(searchErr):
+		// source can delay its responses until the deadline of ctx shortens this wait.
+		if waitForOtherSources(); ctx.Err() != nil {
+			return ctx.Err()
+		}
 	case searchErr != nil || search.ancestor == nil:
 		return cmp.Or(err, searchErr)
 	default:

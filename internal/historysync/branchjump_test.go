@@ -1,10 +1,12 @@
 package historysync_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
@@ -31,9 +33,33 @@ func TestUnlinkedRoundWithoutAValidRestartChangesNoStoredRound(t *testing.T) {
 			latestRound := test.served.Tip.Header.Round
 			d := newDestination(t, test.served, startNode(t, test.stored, 0))
 			source := newHTTPSource(t, startNode(t, test.served, latestRound-1).URL)
-			_ = d.JumpAcrossRestart(t.Context(), source, latestRound) // Some of these rounds are only no target.
+			_ = d.JumpAcrossRestart(t.Context(), source, latestRound, func() {}) // Some of these rounds are only no target.
 			require.Equal(t, test.stored.Tip.Header, d.store.LatestHeader())
 			d.requireRounds(t, test.stored, 1)
+		})
+	}
+}
+
+// The restart has dropped no round, and the source of the jump withholds the hashes that show it.
+func TestUnlinkedRoundHidesNoStoredRoundBeforeOtherSourcesHaveHadTime(t *testing.T) {
+	t.Parallel()
+	for name, isCanceled := range map[string]bool{"another source delivers": false, "the context ends the wait": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			stored, restarted := newNetwork(20), newNetwork(20).AddRestart(50, true)
+			d := newDestination(t, restarted, startNode(t, stored, 0))
+			withholding, complete := newHTTPSource(t, startNode(t, restarted, 53).URL), newHTTPSource(t, startNode(t, restarted, 0).URL)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			wait := func() { require.NoError(t, d.Extend(ctx, complete, []*chain.Round{restarted.Rounds[50]})) }
+			expectedRound, expectedErr := 50, error(nil)
+			if isCanceled {
+				wait, expectedRound, expectedErr = cancel, 20, context.Canceled
+			}
+
+			require.ErrorIs(t, d.JumpAcrossRestart(ctx, withholding, 54, wait), expectedErr)
+			require.EqualValues(t, expectedRound, d.store.LatestHeader().Round)
+			d.requireRounds(t, stored, 1)
 		})
 	}
 }
