@@ -168,6 +168,7 @@ Each file records one design decision: the problem, every option with its number
 - [Review of serving thousands of pairs](review-serving-large-rounds.md)
 - [Review of the packed reveals](review-packed-reveals.md)
 - [Review of the tests that changed after 0.3.0](review-tests-after-0.3.0.md)
+- [Review of the fixes of handovers, the fence and dropped branches](review-handover-and-fence-fixes.md)
 
 ## Tests that were replaced or loosened
 

@@ -159,6 +159,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP611](bugs/OP611-restarts-before-the-checkpoint-are-not-served.md) | A node had no restart before its checkpoint or retention, so a truncated client got no latest price (the nodes' part of CL602) | fixed | `TestRestartsBeforeTheCheckpointAreBackfilledAndServed` (`internal/historysync`), `TestRetentionKeepsTheFirstHeaderOfEachRestart` (`internal/store`) |
 | [CO313b](bugs/CO313b-gateway-waits-below-a-gap.md) | A gateway stayed stale for up to 128 rounds below a gap of its upstream, and for good on a dropped branch | fixed | `TestGatewayJumpsOverTheFewRoundsThatItsUpstreamLacks`, `TestGatewayLeavesADroppedBranchBesideAnUpstreamThatStartedAfterTheRestart` (`internal/gateway`) |
 | [CO313c](bugs/CO313c-gateway-stays-on-a-dropped-branch.md) | A gateway stayed on a dropped branch if its upstreams had lost the restart, or pruned its committee's rounds | fixed | `TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost`, `TestGatewayLeavesADroppedBranchAfterItsCommitteeHasHandedOver` (`internal/gateway`) |
+| [CO920](bugs/CO920-lying-upstream-hides-rounds.md) | After any restart, one lying upstream made a gateway hide its rounds | fixed | `TestUnlinkedRoundHidesNoStoredRoundBeforeOtherSourcesHaveHadTime` (`internal/historysync`) |
 | [CO601](bugs/CO601-old-disks-fork-beside-a-checkpoint-member.md) | Old disks forked the chain beside a connected member that knew of the handover (also OP607) | fixed | `TestProvenHandoverEndsAllRestartsOfItsCommittee` (`internal/protocol/replica`) |
 | [CO609](bugs/CO609-saved-addresses-are-not-dialed.md) | Old disks forked the chain, because they never dialed their saved addresses (also OP609) | fixed | `TestConnectedNodeDialsTheFormerPeersThatItNeeds` (`internal/p2p`) |
 | [CO602](bugs/CO602-restart-ignores-pending-members.md) | Old disks restarted before their handshakes with the pending members had ended | fixed | `TestLagProofsDelayARestartOnlyAsFarAsTheyProveALag`, `TestDiscoveryStartsAgainWithEachNewQuorum` (`internal/protocol/replica`) |

@@ -11,7 +11,7 @@
 **Fix.** After 2 s without the next round, it accepts a certified round of a later incarnation, with the handovers from its own committee. With proofs it truncates to the proven ancestor, and then jumps.
 Without them it follows [the validators' rule](../unlinked-rounds.md): it truncates what cannot precede that round, and hides the rest until hashes link it. It never drops a handover. `oracle restore` does not use this jump.
 
-The earlier objection was that one upstream could hide the history of its only holder. That needs a real restart while the gateway was away, and 2 s in which no honest upstream delivers.
+The earlier objection was that one upstream could hide the history of its only holder. That needs a real restart, and 2 s after its round in which no honest upstream delivers ([CO920](CO920-lying-upstream-hides-rounds.md)).
 The rounds stay on the disk, and return with any upstream that has the hashes. If none has, nothing shows which of them are in the chain, and the documented remedy discarded them too.
 
 **Replaced assertion.** The expected failure required that the stuck gateway still serves rounds 1 to 6. It then also served the dropped rounds, which it cannot tell apart.
