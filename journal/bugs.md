@@ -57,6 +57,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | partly fixed. Slow polls and stalled streams now give bounds. A sample that falls back to an earlier poll of a fast source, or follows a stall of up to 1.4 s, still misses the start of a fall. | `TestBoundsOfSlowPollsContainTheStartOfAFall`, `TestBoundsOfABusyHostContainTheStartOfAFall`, and the expected failures `TestKnownEarlySampleMissesTheStartOfAFall` and `TestKnownShortStallMissesTheStartOfAFall` (`internal/feed`) |
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | partly fixed. A reachable gateway or non-member now prevents it. Without one, an unreviewed proof says that no rule keeps both Agreement and Deadline | `TestGatewayKeepsOldDisksWithSlowClocksFromSigningARoundAgain` (`internal/protocol/replica`), and the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
+| [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | partly fixed. It remains at the first start after an upgrade from 0.3.0, and probably after several lost logs within 34 s. Those have no expected failure | `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`) |
 | [DA600](bugs/DA600-dashboard.md) | The dashboard showed an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | partly fixed. DA603, DA604 and two parts of DA606 remain | `sdk/typescript/test/dashboard/missing-data.test.ts`, with expected failures for DA603, DA604 and DA606 |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check obeys a ban, but keeps `min_interval` apart from the running feed. | `TestKnownProbeIgnoresTheMinIntervalOfTheRunningFeed` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
@@ -143,7 +144,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CO603b](bugs/CO603b-served-rounds-become-skipped.md) | A restart on a handover proved served rounds `skipped` (also KN2) | fixed | `TestRoundsBeforeTheRestartOfAnUncertifiedHandoverAreUnknown` (`internal/protocol/replica`), `TestUncertifiedHandoverFencesTheNextCommitteeUntilItsRestart` (`internal/protocol/signing`) |
 | [CO870](bugs/CO870-backward-step-ends-the-fence.md) | A backward step of one clock ended the fence, and its member committed twice | fixed | `TestBackwardStepOfOneClockEndsNoFence` (`internal/protocol/scenarios/recovery`) |
 | [CL751](bugs/CL751-abandoned-incarnation-narrows-truncation.md) | A restart from an abandoned incarnation drops rounds below the reported range | fixed | `TestRestartFromAnAbandonedIncarnationReportsTheRoundsThatItHadDropped`, `TestSDKsAgreeOnTheRangeOfARestartFromAnEarlierIncarnation` (`client`) |
-| [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | fixed | `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`) |
 | [CO751](bugs/CO751-dropped-handover-is-certified-later.md) | A handover that was dropped, and certified after a second rollback, proves served rounds `skipped` | fixed | `TestVotesForADroppedHandoverGiveNoRoundTwoValues`, `TestRoundsAfterALateHandoverAreUnknown`, `TestRoundsAfterAnEndorsedHandoverAreUnknown` (`internal/protocol/replica`) |
 | [CO600b](bugs/CO600b-restarts-around-a-handover-halt.md) | Two power losses around a handover halted a quorum with intact disks | fixed | `TestRestartOfTheNextCommitteeOutlastsAPowerLoss` (`internal/protocol/replica`) |
 | [CO607](bugs/CO607-unlinked-restart-proof-blocks-sync.md) | One proof of a restart stopped a member's catch-up, and the quorum halted | fixed | `TestProofOfARestartWithAnUnlinkedBaseStopsNoCatchUp` (`internal/protocol/replica`) |

@@ -1,6 +1,6 @@
 # SC6: a member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator
 
-- **State:** fixed
+- **State:** partly fixed. [The review](../review-handover-and-fence-fixes.md) still had the halt where the logs have no bound: after an upgrade from 0.3.0, and probably after several lost logs
 - **Found by:** a run at full size (a model)
 - **Test:** `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), the search `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`),
   and [a script](../scripts/log_lost_in_a_power_loss.py) on real processes
