@@ -21,6 +21,9 @@ A model that had not written them read 66128f67 to 420799d6 and 8f4de8c8, and te
 | A file, a pipe and a terminal as the standard error, three runs each | The parent's descriptor stayed blocking |
 | SIGQUIT with 548 goroutines, and `cat` as the reader, two runs each | The dump was whole in a file and a pipe. A terminal got 496 and 536 goroutines, and a socket 492 and 524. KN22 lists this cost |
 
+On two cores, the reproductions of ST602, ST603 and ST604 passed. That of ST601 ended with an error there, because its subscribers lagged before the outage, and it passed on four cores.
+That of ST605 ended with an error, as expected without [its port](reproductions.md).
+
 ## The new tests
 
 The new tests of Go passed 10 times with `-race` and 10 times with `-cpu 1`. Nine whose results could depend on the scheduler passed 200 times more.
