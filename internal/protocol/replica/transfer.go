@@ -29,11 +29,12 @@ func (t *revealTransfer) observeCertificate(member int, certificate *wire.Certif
 func (r *Replica) startRevealTransfer(seal *height) {
 	m, t := r.members, seal.transfer
 	t.sentAt = seal.revealedAt
-	t.revealsDueAt = seal.revealedAt + m.GetRevealTransferTime()
-	// The certificates queue behind the earlier reveals, which may be uncoded. Timely links carry those of a period within it.
-	idleAt := min(max(r.uplinksIdleAt, seal.revealedAt), t.revealsDueAt)
-	t.certificatesDueAt = min(idleAt+m.Timing.GetCertificateTransferTime(), t.revealsDueAt)
+	// The certificate and the reveal queue behind the window's earlier reveals, which may be uncoded, and which a late seal
+	// releases together. Timely links carry those of a period within it.
 	uplinkTime := m.GetRevealUplinkTime()
+	idleAt := min(max(r.uplinksIdleAt, seal.revealedAt), seal.revealedAt+time.Duration(r.config.Genesis.WindowSize())*uplinkTime)
+	t.revealsDueAt = idleAt + m.GetRevealTransferTime()
+	t.certificatesDueAt = min(idleAt+m.Timing.GetCertificateTransferTime(), t.revealsDueAt)
 	r.uplinksIdleAt = max(idleAt+min(uplinkTime, 3*r.config.Genesis.Period()/4), seal.revealedAt+uplinkTime)
 }
 
