@@ -52,6 +52,8 @@ type Height struct {
 	finalized *consensus.Certificate
 	// withheldVotes are an earlier process's votes for a handover, which Agreement neither counts nor resends.
 	withheldVotes []*wire.Vote
+	// isReplayPending means that the log has records of this height, which replayLog restores once the parent is published.
+	isReplayPending bool
 }
 
 func (s *State) newHeight(tip chain.Tip, number uint64, entries *pool.Pool, excludedMembers chain.Bitmap, effects Effects) *Height {
@@ -87,7 +89,7 @@ func (h *Height) canSign() bool {
 	isOpen := slices.ContainsFunc(s.slots, func(seal *Height) bool {
 		return h == cmp.Or(seal.price, seal) && max(seal.getMinRound(), h.round) <= s.config.Fence.Horizon()
 	})
-	return h.self >= 0 && isOpen && s.GetRefusal() == NoRefusal
+	return h.self >= 0 && isOpen && !h.isReplayPending && s.GetRefusal() == NoRefusal
 }
 
 // getMinRound returns the round of this open seal height if no gap follows the tip.

@@ -80,6 +80,12 @@ func (h *Height) replayLog() {
 		return record.GetHeight() != h.number
 	})
 
+	// A power loss after Writes.Preceding can leave blocks and votes on a parent that is not stored. SetTip replays them.
+	h.isReplayPending = len(records) > 0 && h.Pool.IsAwaitingParent()
+	if h.isReplayPending {
+		return
+	}
+
 	// Logged blocks leave out the frozen entries, so those must be the first in Pool.
 	frozenIndex := slices.IndexFunc(records, func(record *wire.Record) bool { return record.GetFrozen() != nil })
 	if frozenIndex >= 0 {

@@ -33,6 +33,9 @@ func (s *State) SetTip(tip chain.Tip, decision *restart.Ballot) (openCount int) 
 		s.highestRound = 0
 	} else if price := s.slots[0].price; price != nil {
 		price.Pool.SetParent(tip)
+		if price.isReplayPending {
+			price.replayLog()
+		}
 	}
 	s.highestRound = max(s.highestRound, tip.Header.Round)
 	s.loadBallot()
