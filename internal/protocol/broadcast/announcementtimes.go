@@ -10,7 +10,8 @@ import (
 // Arrival times differ by region, but every member arrives at about the same send time.
 func (e *Exchange) RecordAnnouncementTime(member int) {
 	m := e.members
-	delay := min(m.Peers[member].MinRoundTrip, m.Timing.MaxGrace) / 2
+	// RoundTrip is 0 until a measurement, which the own peer never gets.
+	delay := min(m.Peers[member].MinRoundTrip, m.Peers[member].RoundTrip, m.Timing.MaxGrace) / 2
 	e.sendTimes = append(e.sendTimes, chain.Weighted[time.Duration]{Value: m.Clock.Now - delay, Weight: m.GetWeight(member)})
 }
 

@@ -263,3 +263,11 @@ func TestReportedRevealsLeaveTheStream(t *testing.T) {
 	h.AnswerBlockRequest(requester, h.describeHoldings(chain.Hash{}, h.members.NewBitmap(listMembers(15)...)), false)
 	require.Len(t, h.takeMessages()[requester], 5)
 }
+
+func TestOwnAnnouncementHasNoDelay(t *testing.T) {
+	h := newPriceHeight(4, 1)
+	h.RecordAnnouncementTime(0)
+	h.RecordAnnouncementTime(2)
+	now := h.members.Clock.Now
+	require.Equal(t, []time.Duration{now, now - time.Millisecond}, []time.Duration{h.sendTimes[0].Value, h.sendTimes[1].Value})
+}
