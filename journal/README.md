@@ -167,6 +167,7 @@ Each file records one design decision: the problem, every option with its number
 - [Review of the rules for gaps, late observations and dispersion](review-late-observations.md)
 - [Review of serving thousands of pairs](review-serving-large-rounds.md)
 - [Review of the packed reveals](review-packed-reveals.md)
+- [Review of the views before the parent](review-early-views.md)
 - [Review of the tests that changed after 0.3.0](review-tests-after-0.3.0.md)
 - [Review of the fixes of handovers, the fence and dropped branches](review-handover-and-fence-fixes.md)
 

@@ -770,3 +770,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CO485](bugs/CO485-early-nullify-votes-fail-a-view.md) | Nullify votes sent in advance failed an honest leader's view | fixed | `TestEarlyNullifyVotesCannotFailAnHonestLeader` (`internal/protocol/scenarios/voting`) |
 | [CO810](bugs/CO810-early-member-fails-a-view.md) | A member that left the fast path early failed an honest leader's view | fixed | `TestMemberThatPrecedesTheLeaderAwaitsItsProposal` (`internal/protocol/scenarios/voting`) |
 | [RV802](bugs/RV802-queue-as-clock-offset.md) | The lab took an overloaded host's input queue for a clock offset | fixed | `TestInputQueueOfAnOverloadedHostIsNoClockOffset` (`internal/faulttest/lab/report`) |
+| [CO900](bugs/CO900-queued-reveals-miss-the-freeze.md) | Reveals that queued behind those of earlier rounds missed the freeze | fixed | `TestRevealsThatQueueBehindEarlierRoundsAreCounted` (`internal/protocol/scenarios/pacing`) |
+| [CO901](bugs/CO901-log-replayed-without-the-parent.md) | The log of a price height was replayed without its parent | fixed | `TestVotesOnAParentThatWasNotStoredKeepTheirBallot` (`internal/protocol/signing`) |
+| [CO902](bugs/CO902-own-announcement-was-backdated.md) | A member backdated its own announcement | fixed | `TestOwnAnnouncementHasNoDelay` (`internal/protocol/broadcast`) |
