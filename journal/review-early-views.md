@@ -21,10 +21,10 @@ None was shown on real processes. Reading found no way in which an early `nullif
 | Ed25519: 39,300 signatures against the previous verifier and the standard library, 15,000 with patterned S. 10,000 patterned multiples of arbitrary points | No difference |
 
 With the fixes, the protocol's and the simulator's tests pass, as do seeds 78000000 to 78000299 at 1 s.
+Those took 9 minutes instead of 17 s, and over 10 without the fixes. That is no livelock: seed 78000262 draws 120 members, as one in 20,000 does.
 
 ## Leads
 
-- Those last 300 seeds took 9 minutes, and the first 300 at 1 s took 17 s. The cause is unknown, and they were not run without the fixes.
 - Faulty members that reveal to one member only keep every later price height on the led path, once a few have needed a leader. Before e6b8031e, the same script returned to view 0. That costs time only.
 - Members with faster links than 100 Mbit/s were not simulated beside a burst of reveals.
 - Early views add messages for heights that a lagging member has not entered. The limit of its buffer was not attacked.
