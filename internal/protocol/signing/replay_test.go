@@ -61,3 +61,25 @@ func TestPriceHeightSignsNothingUntilItsLogIsReplayed(t *testing.T) {
 	require.True(t, m.EnterPriceHeight(first, m).Agreement.Nullify())
 	require.False(t, m.EnterPriceHeight(second, m).Agreement.Nullify(), "the log has a finalize vote in that view")
 }
+
+type dropCounter struct {
+	Effects
+	dropCount int
+}
+
+func (c *dropCounter) ReportDrop(string) { c.dropCount++ }
+
+func TestParentDoesNotReplayTheVotesOfThisProcess(t *testing.T) {
+	c := newWindowChain(time.Second, 4).extend(0, false).extend(0, false)
+	m, first, second := openTwoSlots(t, c)
+	finalizeSeal(first)
+	finalizeSeal(second)
+	effects := &dropCounter{Effects: m}
+	m.EnterPriceHeight(first, m)
+	price := m.EnterPriceHeight(second, effects)
+	require.True(t, price.Agreement.Nullify())
+
+	m.SetTip(c.tips[1], nil)
+	require.True(t, price.Agreement.HasVoted(0, chain.Nullify))
+	require.Zero(t, effects.dropCount, "the own vote was counted as a duplicate")
+}
