@@ -20,16 +20,98 @@ oracle-lab check HOST0/out HOST1/out ... --out result                           
 print_table.py HOST0/out HOST1/out ...
 ```
 
-**The hypervisors did not supply two whole cores.** A probe with 10 ms of work in each 20 ms found over 10% steal time on 27 of the first 123 machines, and 41% on the worst. `mixed` and `attack` ran on those.
+**The hypervisors did not supply two whole cores.** For the table at 002b10e6, a probe with 10 ms of work in each 20 ms found over 10% steal time on 27 of the first 123 machines, and 41% on the worst. `mixed` and `attack` ran on those.
 Then 33 machines were added, and the 33 with the most steal were removed. The probe then gave 0.4% / 6% / 16% (median, 90%, worst), but steal moves between machines, and the table has what each run really met.
-The speed of the processors differed by a factor of 2.2. Each scenario ran once, so its p99 is nearly its slowest round. A first run of `healthy` lacked two hosts that the launch script had started late: it gave 478 / 1,001 ms, and could not be checked.
+The speed of the processors differed by a factor of 2.2. Each column is one run, so its p99 is nearly its slowest round. A first run of `healthy` lacked two hosts that the launch script had started late: it gave 478 / 1,001 ms, and could not be checked.
 
 **The limit** is the propagation alone, with no time for computing ([`print_limit.py`](scripts/time-table/print_limit.py)). With a closure, a round is four one-way delays: all commits, a quorum's votes, all reveals, and a quorum's votes.
 That is 375 ms. Without a closure it is five delays, and 562 ms if each quorum needs the farthest region, as under faults. At 4,000 pairs, sending today's 544 kB at 100 Mbit/s adds 44 ms.
 
+## At daa9d085
+
+This is the current table. It ran on a fourth set of machines, whose probe gave 0.3% / 3% / 19% steal (median, 90%, worst) and processor speeds that differed by a factor of 2.6. No machine was excluded, replaced or moved, and no run was discarded.
+**These machines had about a third of the steal of the earlier ones,** so only [the alternating runs](#old-against-new-on-the-same-machines) show what the code gained.
+
+All times are in ms from the round's due time. A phase gives when half, 90% and the last of the validators had finished it, in the median round. The price age is the lab's, and covers the healthy nodes. The other rows omit rounds 1 to 3, and include Byzantine members and slow links.
+
+| | `brief`: 30 s | `healthy`: 1 s | `crash`: 1 s | `fast`: 250 ms | `mixed`: 1 s | `wide`: 4,000 pairs | `catch-up`: 4,000 pairs | `attack`: 1 s |
+|---|---|---|---|---|---|---|---|---|
+| Rounds | 7 | 100 | 80 | 200 | 100 | 70 | 85 | 100 |
+| **Price age p50 / p99** | 446 / 493 | 453 / 507 | 470 / 628 | 709 / 1,162 | 1,262 / 1,766 | 498 / 1,163 | 502 / 1,334 | 1,986 / 2,388 |
+| Target for the p99 | 650: met | 650: met | 920: met | 920: **missed** | 1,400: **missed** | 1,100: **missed** | None | 2,500: **met in one of three runs** ¹ |
+| Limit; p99 over it | 375; 1.3x | 375; 1.4x | 375; 1.7x | 375; 3.1x | 562; 3.1x | 419; 2.8x | 419; 3.2x | 562; 4.2x |
+| Commit sent | 4 / 8 / 21 | 3 / 4 / 13 | 4 / 9 / 28 | 4 / 12 / 99 | 3 / 8 / 68 | 1 / 2 / 5 | 1 / 2 / 6 | 2 / 5 / 28 |
+| Commits frozen | 126 / 140 / 146 | 123 / 132 / 140 | 129 / 150 / 163 | 207 / 257 / 324 | 376 / 452 / 598 | 119 / 127 / 141 | 119 / 129 / 143 | 339 / 369 / 478 |
+| Reveal sent | 226 / 239 / 250 | 224 / 235 / 254 | 239 / 259 / 269 | 326 / 364 / 456 | 809 / 830 / 846 | 239 / 250 / 270 | 238 / 258 / 269 | 1,078 / 1,120 / 1,137 |
+| Reveals frozen | 359 / 379 / 382 | 357 / 375 / 386 | 376 / 394 / 418 | 588 / 617 / 688 | 1,035 / 1,125 / 1,197 | 394 / 413 / 468 | 389 / 407 / 447 | 1,393 / 1,446 / 1,574 |
+| Price decided | 441 / 466 / 468 | 446 / 461 / 473 | 462 / 484 / 495 | 698 / 724 / 807 | 1,294 / 1,429 / 1,619 | 487 / 510 / 534 | 489 / 514 / 525 | 1,971 / 2,007 / 2,039 |
+| Client verified | 447 / 471 / 490 | 452 / 467 / 496 | 468 / 490 / 523 | 707 / 733 / 858 | 1,300 / 1,436 / 1,631 | 496 / 518 / 591 | 495 / 521 / 574 | 1,992 / 2,243 / 2,428 |
+| **Up to the 90%:** computing | 14% | 12% | 17% | 31% | 17% | 20% | 19% | 24% |
+| Threads waiting for a core | 14% | 10% | 28% | 51% | 18% | 12% | 12% | 29% |
+| Steal | 8% | 11% | 5% | 11% | 11% | 7% | 8% | 10% |
+| The whole machine computing | 50% | 38% | 85% | 93% | 52% | 44% | 44% | 73% |
+| Disk busy | 1% | 2% | 1% | 5% | 2% | 2% | 2% | 2% |
+| Sending, ms per period | 16 | 17 | 22 | 19 | 27 | 39 | 39 | 47 |
+| Median wait for commits; seal votes | 121; 100 | 120; 101 | 125; 107 | 204; 115 | 374; 438 | 117; 122 | 118; 119 | 337; 788 |
+| Median wait for reveals; price votes | 139; 85 | 133; 87 | 132; 88 | 213; 102 | 310; 289 | 149; 93 | 146; 95 | 314; 631 |
+| Rounds with a failed view | 0% | 0% | 0% | 10% | 98% | 0% | 0% | 98% |
+| CPU per round and validator | 822.2 | 77.6 | 133.8 | 74.8 | 142.1 | 204.6 | 192.9 | 200.4 |
+| Steal of the median; worst machine | 3%; 38% | 4%; 60% | 2%; 45% | 4%; 107% | 4%; 104% | 3%; 62% | 3%; 50% | 6%; 60% |
+| Skipped; late rounds | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| `oracle-lab check` | Passed | Passed | Passed | Passed | Passed | Passed | Passed | Passed |
+
+¹ This is the first run. The others had a p99 of 2,631 and 2,501 ms.
+
+Shares are of one core, are summed over threads or over both cores, and include overlapping rounds. The rest of the time is waiting for other members' messages, in the four waits above. Sending is the bytes of a period over the link's rate.
+Single reads at a gateway took at most 87 ms, in `brief` and in `crash`, in 99% of the cases. During the fall of `crash`, every result had bounds and none was firm, because the spreads were 150 bps.
+
+**No run had a fork, a crash, a skipped or late round, or a round without any price.** These results were wrong or missing:
+
+- **One firm price of `wide` was 59 bps off,** in round 56 of the first run (genesis time 1799592133), among 840,000 results of three runs. The old build had two, of 51 and 50 bps. Their bounds were right. They resemble [KN7](bugs/KN7-firm-reports-over-50-bps.md), but were not traced, and the lab passes such runs.
+- Under attack, 4 of 120,000 results had neither a price nor bounds: one pair in round 57 of the first run, and one each in rounds 14, 23 and 67 of the second. The old build had 1 of 120,000. Every honest member was counted in those rounds. They were not traced.
+
+### Why the last ones were last
+
+- **In `healthy` and `crash`, the tail is steal, and it is short.** No seal or price height waited out a grace interval or failed a view. Where the last client of `healthy` trailed the median one by 50 ms or more, in 36 of 97 rounds, its machine's steal explained that.
+- In `brief`, no last commit or reveal trailed the median one by 50 ms. Its phases rest on only four rounds.
+- **In `catch-up`, two rounds pay for the returning members.** Round 47 waited 805 ms for the reveals, and took 1,350 ms. In round 49, a returning member served its client after 4.0 s, of which it computed for 1.0 s. All 24 counted again in time.
+- The next section has the other scenarios.
+
+### What stands in the way of the missed targets
+
+| Scenario | p99; target | Measurement |
+|---|---|---|
+| `fast` | 1,162; 920 | **The round waits for saturated machines.** A machine computes for 93% of a core, of which the validator takes 31%, and the five worst lost 66 to 107% of a core to steal. In all 19 slowest rounds, steal explains the last commit and the last reveal. Those rounds wait 347 and 306 ms for them, which is the grace interval, against 204 and 213 in the median round. The best rounds take 464 to 490 ms. A shorter wait would leave out timely reports; dedicated cores were not measured |
+| `mixed` | 1,766; 1,400 | **The median round already takes 1,262 ms, and waits for 684 of them in two grace intervals.** The last commit came from a member with an injected fault in 96 of 97 rounds, and under 1% of the freezes of commits were complete. So the seal votes take 438 ms instead of 101, and the price votes 289 instead of 87. Late entries split the freezes: 55 seals and 70 price heights fail a view. The three slowest rounds each fail a second one, which adds 360 to 690 ms. A member that resumes within the grace interval must count, so that wait cannot be dropped |
+| `wide` | 1,163 to 1,282; 1,100 | **The p99 is round 1.** A member sends 2.3 to 2.6 MB in it, against 0.48 MB in each later round, because the first reveal on a connection has no predecessor to be coded against ([CO832](wide-rounds.md#what-remains)). In the first two runs, those reveals took 725 and 644 ms instead of 149. With 70 rounds, one round is more than 1% of the samples. From round 4 on, the p99 is 702 to 824 ms |
+| `attack` | 2,388 to 2,631; 2,500 | **Most heights fail two views before a leader can decide:** 78 to 82 of 97 seals, and 64 to 69 price heights. None fails a third. The votes then take 1,390 to 1,420 ms, on top of 650 to 680 ms in two grace intervals. In the worst run, the slowest tenth waited 801 ms for commits instead of about 340. That matches [the longer wait after a loss](time-budget.md), which its unpriced pair in round 14 would have started |
+
+### Old against new on the same machines
+
+The builds alternated within each scenario, in the order of the rows, and other scenarios ran in between. Every run passed `oracle-lab check` of daa9d085. The seeds are those of the scenario files, which the changes were developed against.
+
+| Run | Build | Price age p50 / p99 | p99 from round 4 | CPU per round, ms | Sent per round, kB | Steal of the median; worst machine | Wrong prices | Wrong bounds | Results without a firm price |
+|---|---|---|--:|--:|--:|---|---|--:|--:|
+| `attack` 1 | 002b10e6 | 2,144 / 3,099 |  | 212 | 973 | 7%; 83% | 0 | 0 | 0 |
+| `attack` 1 | daa9d085 | 1,986 / 2,388 |  | 200 | 778 | 6%; 60% | 0 | 0 | 1 |
+| `attack` 2 | 002b10e6 | 2,142 / 2,999 |  | 212 | 1,006 | 5%; 91% | 0 | 0 | 1 |
+| `attack` 2 | daa9d085 | 2,169 / 2,631 |  | 202 | 779 | 5%; 111% | 0 | 0 | 3 |
+| `attack` 3 | 002b10e6 | 2,098 / 2,894 |  | 210 | 927 | 5%; 83% | 0 | 0 | 0 |
+| `attack` 3 | daa9d085 | 1,980 / 2,501 |  | 205 | 765 | 6%; 77% | 0 | 0 | 0 |
+| `wide` 1 | 002b10e6 | 576 / 1,223 | 779 | 215 | 498 | 4%; 73% | 1 (51 bps) | 0 | 0.85% |
+| `wide` 1 | daa9d085 | 498 / 1,163 | 718 | 205 | 487 | 3%; 62% | 1 (59 bps) | 0 | 0.67% |
+| `wide` 2 | 002b10e6 | 572 / 1,185 | 979 | 207 | 499 | 3%; 64% | 1 (50 bps) | 0 | 0.79% |
+| `wide` 2 | daa9d085 | 489 / 1,282 | 702 | 197 | 498 | 3%; 51% | 0 | 0 | 0.77% |
+| `wide` 3 | 002b10e6 | 579 / 1,143 | 1,005 | 208 | 514 | 3%; 54% | 0 | 0 | 0.69% |
+| `wide` 3 | daa9d085 | 516 / 1,200 | 824 | 195 | 496 | 2%; 82% | 0 | 0 | 0.73% |
+
+- **`attack`:** every new p99 is below every old one, and the median of the three fell by 17%, from 2,999 to 2,501 ms. The p50 fell by 7%, but one new run was slower there than all old ones. The bytes fell by a fifth, and the CPU by 4%.
+- **`wide`:** every new p50 is below every old one, and the median of the three fell by 14%, from 576 to 498 ms. The commit leaves after 1 ms instead of 26, and the wait for the others' commits is about 35 ms shorter. **The p99 did not improve** (1,185 ms before, and 1,200 after), because round 1 is unchanged. From round 4 on it fell from 979 to 718 ms, but those ranges overlap.
+- The old build is itself faster here than in its own table below: 576 against 691 ms in the median of `wide`, and 2,142 against 2,290 under attack. The other scenarios did not alternate, so their gain over that table is partly or wholly the machines'.
+
 ## At 002b10e6
 
-All times are in ms from the round's due time. A phase gives when half, 90% and the last of the validators had finished it, in the median round. The price age is the lab's, and the other rows omit rounds 1 to 3.
+This was the first table, and its rows are those of the current one.
 
 | | `brief`: 30 s | `healthy`: 1 s | `crash`: 1 s | `fast`: 250 ms | `mixed`: 1 s | `wide`: 4,000 pairs | `catch-up`: 4,000 pairs | `attack`: 1 s |
 |---|---|---|---|---|---|---|---|---|
@@ -59,10 +141,9 @@ All times are in ms from the round's due time. A phase gives when half, 90% and 
 
 ¹ That is round 1, whose reveals take 770 ms. From round 4 on it is 685 / 1,187. ² In a run with further faults.
 
-Shares are of one core, are summed over threads or over both cores, and include overlapping rounds. The rest of the time is waiting for other members' messages, in the four waits above. Sending is the bytes of a period over the link's rate.
 No round was skipped, and no price or bound was wrong. Single reads at a gateway took at most 89 ms (`brief`) and 115 ms (`crash`) in 99% of the cases.
 
-## Why the last ones were last
+### Why the last ones were last at 002b10e6
 
 `print_table.py` finds the member whose entry left last, and reads its machine's counters for the time by which it trailed the median member.
 
