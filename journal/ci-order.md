@@ -59,3 +59,10 @@ The product had no race. The fixture now runs those first passes in turn, which 
 `TestFailedWriteLeavesTheRoundInvisible` failed on tmpfs, where the directory that stood for a broken segment is too small to be one. It now fails the write itself.
 
 `.ci/run` repeats the failed tests and the first reports at the end of its output.
+
+The next run showed a rare failure of `TestManualAndALiquidationInAaveAcrossAHandover`, and its repair a second one. Both were faults of the test.
+
+| Failure | Cause | Change |
+|---|---|---|
+| The liquidating price seemed to be the old committee's | The simulated liquidation saw a pending update, and the read of the adapter did not. With a handover that is 10 s later, it failed in 3 of 3 runs | The test first waits for the update's block, and passed those 3 runs. Every assertion stays |
+| `prove-round` failed with "nonce too low", in 2 of 3 loaded runs | It used the account of the running relayer | It uses another account, as the manual now says |

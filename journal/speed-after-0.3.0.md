@@ -25,7 +25,7 @@ Models wrote and tested all of it.
 | Serving | Lagging subscribers share past rounds, and pages follow the number of pairs | [Serving](serving-large-rounds.md) |
 | Forks and halts | CO751, CO870 and CL751, and parts of KN1, SC6 and CO313 | Their files in `bugs/` |
 | Prices | SO605, and parts of SC1, SO281 and SO607 | Their files in `bugs/` |
-| CI | A data race in a fixture of the store | [The order of CI](ci-order.md#more-threads-than-cores) |
+| CI | A data race in a fixture of the store, and two races in the test with Aave | [The order of CI](ci-order.md#more-threads-than-cores) |
 
 ## Costs
 

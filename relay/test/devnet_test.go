@@ -215,12 +215,23 @@ func TestManualAndALiquidationInAaveAcrossAHandover(t *testing.T) {
 		assert.NotEqual(collect, oldCommittee, state.CommitteeHash)
 	})
 	require.ErrorContains(t, market.simulateLiquidation(borrower), `"45"`)
+	outdatedRoundID := must(n.node.NewReader(nil).ReadRoundData(t.Context(), adapter)).RoundID
 	n.startScript("relayer.log", relayerCommand)
+	// The simulation also sees a pending update, which reads of the adapter do not.
+	n.waitUntil("the relayer's first update is in a block", func(collect *assert.CollectT) {
+		data, err := n.node.NewReader(nil).ReadRoundData(t.Context(), adapter)
+		require.NoError(collect, err)
+		assert.Positive(collect, data.RoundID.Cmp(outdatedRoundID))
+	})
 	n.waitUntil("the position is unhealthy", func(collect *assert.CollectT) {
 		assert.NoError(collect, market.simulateLiquidation(borrower))
 	})
 	require.NotEqual(t, oldCommittee, n.requireOraclePrice(adapter, aaveDecimals).Header.CommitteeHash)
 
+	// The running relayer would compete for the nonces of its own account.
+	proverKeyFile := filepath.Join(n.directory, "prover.key")
+	require.NoError(t, os.WriteFile(proverKeyFile, []byte(anvil.Keys[3]), 0o600))
+	n.setVariable("KEY_FILE", proverKeyFile)
 	n.setVariable("ROUND", oldRound.Header.Round)
 	n.runScript(getBlock(t, "Which round counts", 0))
 	var isAncestor bool
