@@ -48,3 +48,25 @@ Release 9cdf2d5 fails those too: with seed 1 it lacks 5.1% of the results of `co
 The engine liquidated 578,293 accounts, none wrongfully, and missed 12,275, none at 200 bps. Over the freeze and the crash, 61.3% of the results were firm, and 98.95% bounded, which misses the target of 99.5%.
 
 For a while the run could not start at all, because the lab wrote a new key into the old release's configuration (OP500). No check ran this path, so CI now runs it with four validators. The hour-long run and both crash scenarios were not repeated with 120 validators.
+
+## 002b10e6 against daa9d085
+
+`upgrade-freeze-short` ran three times on each commit, alternately, on a virtual machine with 32 AMD EPYC cores that ran nothing else. Each commit used its own lab, and upgraded from 9cdf2d5.
+All six runs passed with 14 of 14 rounds. None had a missed deadline, a wrong price or bound, a wrongful liquidation, or a missed one at 200 bps. In the crash, no result was firm and all were bounded.
+
+The rows are in the order of the runs. The host had other tenants, and *steal time* is the total time that the virtual cores waited for it. CPU per round is that of the median validator.
+
+| Commit | Steal time, s | Price age p50 / p99, ms | CPU per round, ms | Firm / bounded, all rounds | Firm / bounded, freeze and crash | Staleness of bounds p99, s | Liquidations | Missed |
+|---|--:|---|--:|---|---|--:|--:|--:|
+| 002b10e6 | 18 | 259 / 445 | 808 | 66.57% / 97.09% | 60.84% / 99.32% | 35 | 580,992 | 12,035 |
+| daa9d085 | 28 | 281 / 478 | 893 | 65.45% / 96.09% | 60.34% / 98.91% | 45 | 579,457 | 11,828 |
+| 002b10e6 | 24 | 266 / 466 | 812 | 65.41% / 96.36% | 60.48% / 99.32% | 40 | 577,630 | 12,049 |
+| daa9d085 | 516 | 385 / 804 | 909 | 65.55% / 96.96% | 59.91% / 99.30% | 40 | 578,974 | 12,212 |
+| 002b10e6 | 316 | 353 / 758 | 824 | 66.11% / 96.88% | 60.68% / 99.39% | 36 | 578,529 | 12,007 |
+| daa9d085 | 238 | 283 / 1,435 | 927 | 66.29% / 97.00% | 60.84% / 99.45% | 35 | 579,609 | 12,621 |
+
+- **The newer commit uses 12% more CPU per round:** a median of 909 ms against 812, and the ranges do not overlap. The cause has not been traced.
+- **The price age did not improve.** The median p50 rose from 266 to 283 ms, within the older commit's range. The median p99 rose from 466 to 804 ms, above that range.
+  Two runs of daa9d085 and one of 002b10e6 had high steal time, so these runs cannot separate the code from the host. The first pair had little, and there daa9d085 was 22 ms slower at p50 and 32 ms at p99.
+- **The worst p99, 1,435 ms, is from round 12,** the first of the crash. Its median node took 1,285 ms, against 337 to 673 ms in the other five runs. That has not been traced either.
+- **Every run misses the target of 99.5% bounded results** over the freeze and the crash.
