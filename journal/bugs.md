@@ -20,7 +20,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [CO832](wide-rounds.md#what-remains) | At 16,384 pairs and 1 s, the first reveal of a connection takes a period of the uplink, and each led view waits 3.3 s | open | no test: the simulator lets small messages overtake reveals on the whole link |
 | [CO402](one-agreement.md) | An equivocation after a closure withdraws a commit, and only evidence records that, not the header | open. | `TestLeaderOmitsAnEquivocatorOnWhoseCommitsMembersHaveClosed` (`internal/protocol/scenarios/voting`) |
 | [KE20b](bugs/KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`) |
-| [KE21](bugs/KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | partly fixed. The steps of wide books no longer widen busy streams. After a vendor contradicts the others, the report is not firm for up to 15 s longer. | `TestFastClockLetsBusyBooksRefuteTheStepOfAWideBook`, `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`), with expected failures |
+| [KE21](bugs/KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | partly fixed. The steps of wide books no longer widen busy streams. After a vendor contradicts the others, the report is not firm for up to 15 s longer. | `TestFastClockLetsBusyBooksRefuteTheStepOfAWideBook`, `TestKnownAmbiguousInputsUnpriceAHealthyPair` (`internal/feed`), with expected failures |
 | [KE24](bugs/KE24-stream-abstentions.md) | streams and outages cause abstentions | partly fixed. With a round trip of 2 s, streams that deliver orders expire in a quarter of the samples. A stall, and a depeg that only the rate's last vendor shows, are assumptions. | `TestKnownSlowPingsExpireStreamsThatDeliverOrders`, `TestDepegWithOneVendorOfTheRateEqualsItsErrorInARally`, `TestStalledStreamsEqualAFallDuringTheStall` (`internal/feed`) |
 | [KE25](bugs/KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot calls a pair that was delisted in format 1 unlisted, until it has loaded the old committees. | `TestDelistingsNeedNoListOfPairs` (`client`), `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`) |
 | [KP4](bugs/KP4-unpriced-round-after-outage.md) | the first round after an outage has no price | partly fixed. If honest members of at most a third of the weight committed before the outage ended, and the quorum needs them, that one round has no prices and can take half a period. | `TestFaultyTicksCannotSplitTheCommitsAfterAnOutage`, `TestTickQuorumOfASkippedRoundCannotCauseNoPrice`, `TestTicksOfDisconnectedMembersCompleteNoTickQuorum`, and the expected failure `TestCommitsOfAMinorityDuringAnOutageCostNoPrices` (`internal/protocol/scenarios/pacing`) |
@@ -61,7 +61,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [DA600](bugs/DA600-dashboard.md) | The dashboard showed an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | partly fixed. DA603, DA604 and two parts of DA606 remain | `sdk/typescript/test/dashboard/missing-data.test.ts`, with expected failures for DA603, DA604 and DA606 |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check obeys a ban, but keeps `min_interval` apart from the running feed. | `TestKnownProbeIgnoresTheMinIntervalOfTheRunningFeed` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
-| [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | open. Dating quotes by the members' clock was not built. It would help a single slow member, but not if most of the weight is slow. | the expected failure `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | open. Dating quotes by the members' clock was not built. It would help a single slow member, but not if most of the weight is slow. | the expected failure `TestKnownAmbiguousInputsSetAWrongPrice` (`internal/feed`) |
 | [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. The last vendor of a rate is fixed, and the known seed of two frozen rates passes. Busy books that follow two frozen rates still outvote the right vendor. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`) |
 | [KE13](bugs/KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | partly fixed. It remains if every upstream lags and misreports the members' clock. The deleted wait of 30 s after each start closed that case. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`) |
 | [SO282](bugs/SO282-lying-third-widens-bounds.md) | A lying third beside a few abstentions leaves no usable bounds | open. A report that neither estimates nor objects needs a new signed format. Omitting the reach to a quorum's estimates beside a quorum of narrow bounds was not tried. | `TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers` (`chain`) |
@@ -96,13 +96,13 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 |---|---|---|---|
 | [CO102](bugs/CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | assumption. A key runs in one process at a time. With two, a starting member that cannot dial the original keeps the first that connects, and reports each process to the other. | `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestMemberThatMeetsTheCopyFirstKeepsOneProcessAndReportsBoth` (`internal/p2p`) |
 | [CO420](disk-syncs.md) | A wiped validator with a clock far behind commits twice | assumption. A start on a lost disk with a clock 46 s behind is outside the assumption about old disks, but the simulator's generator can combine the two, and then reports two commits. | `oracle-sim trace 45202697` at fa030f4b |
-| [KE3](bugs/KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | assumption. The random case is fixed, and the age shows the rest. A healthy market gives the same input: one busy book and two quiet ones at a constant price. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE5](bugs/KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | assumption. The age shows the silence. A healthy market gives the same input: a quiet pair between two orders. | `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE11](bugs/KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | assumption. Dispersed venues are fixed, except SO281. A healthy market gives the same input: two right vendors and a wrong one, or no move after the last trade. | `TestBoundsCoverDispersedVenues` (`internal/feed`), `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`), `TestKnownLastTradesMissALaterMove` (`internal/feed`) |
+| [KE3](bugs/KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | assumption. The random case is fixed, and the age shows the rest. A healthy market gives the same input: one busy book and two quiet ones at a constant price. | `TestKnownAmbiguousInputsSetAWrongPrice` (`internal/feed`) |
+| [KE5](bugs/KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | assumption. The age shows the silence. A healthy market gives the same input: a quiet pair between two orders. | `TestKnownAmbiguousInputsSetAWrongPrice` (`internal/feed`) |
+| [KE11](bugs/KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | assumption. Dispersed venues are fixed, except SO281. A healthy market gives the same input: two right vendors and a wrong one, or no move after the last trade. | `TestBoundsCoverDispersedVenues` (`internal/feed`), `TestKnownAmbiguousInputsSetAWrongPrice` (`internal/feed`), `TestKnownLastTradesMissALaterMove` (`internal/feed`) |
 | [KE12](bugs/KE12-early-round-looks-fresh.md) | A round that was certified early later looked fresh to the SDKs | assumption. A round that was certified early has the bytes of a timely one. | `TestEarlyRoundIsFreshForANewClientOnlyAtItsDate` (`client`) |
 | [KE19](bugs/KE19-halt-of-14-days.md) | after a halt of 14 days, validators exit and gateways stop following | assumption. The gateway's expected failure is deleted. | `TestRunningGatewayDoesNotExtendAnExpiredChain` (`internal/gateway`) |
 | [KE22](bugs/KE22-healthy-coverage.md) | healthy pairs miss 99.9% priced | assumption. A book that is the only narrow one, or the only one with recent orders, is the same input as one wrong vendor. Missing prices that the books would allow are SO280. | `TestOnlyNarrowBookEqualsAWrongVendorInsideWideBooks`, `TestOnlyBookWithRecentOrdersEqualsAWrongVendorBesideFrozenOnes` (`internal/feed`) |
-| [KE23](bugs/KE23-start-without-history.md) | a start without history unprices quiet pairs | assumption. Books without an order since a first start are the same input as frozen ones, so the member abstains. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
+| [KE23](bugs/KE23-start-without-history.md) | a start without history unprices quiet pairs | assumption. Books without an order since a first start are the same input as frozen ones, so the member abstains. | `TestKnownAmbiguousInputsUnpriceAHealthyPair` (`internal/feed`) |
 | [KP1](bugs/KP1-lost-votes-on-a-third.md) | lost votes on a third of the weight halt the chain | assumption. If the quorum needs members that have lost their logs, it waits for `oracle accept-data-loss`, which can drop a round and cannot give one two values. | `TestLostLogsOfAThirdHaltTheChainUntilOperatorsAccept`, `TestMemberThatReturnsAroundAnAcceptedLossNeitherForksNorHalts` (`internal/protocol/scenarios/recovery`) |
 | [KP2](bugs/KP2-early-round.md) | a round that was certified early later looks fresh | assumption. A round that was certified early has the bytes of a timely one. | `TestEarlyRoundEqualsATimelyOneForANodeThatReceivesItLate` (`internal/api`) |
 | [KP9](bugs/KP9-exit-after-a-long-outage.md) | a validator exits after an outage of over 14 days | assumption. A halt of 14 days looks like isolation beside leaked keys, so nodes need a new checkpoint. | `TestKnownValidatorExitsAfterAnOutageOfOver14Days` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`) |

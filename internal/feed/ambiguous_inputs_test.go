@@ -19,7 +19,7 @@ const ambiguousFaultAt = 4 * time.Minute
 type ambiguousInput func(vendorIndex int, elapsed time.Duration) stream.Quote
 
 // The true price falls to 85 just after ambiguousFaultAt.
-func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
+func TestKnownAmbiguousInputsSetAWrongPrice(t *testing.T) {
 	for bugID, getQuote := range map[string]ambiguousInput{
 		// A quiet pair freezes at every vendor.
 		"KE5": func(_ int, elapsed time.Duration) stream.Quote {
@@ -48,6 +48,24 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 			quote.Timestamp = time.Now()
 			return quote
 		},
+	} {
+		t.Run(bugID, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := startGapTest(t, getQuote)
+				price := g.sampleAt(ambiguousFaultAt + gapPeriod)
+				knownbug.ExpectFailure(t, bugID, findPriceError(price, 85))
+				require.InDelta(t, 100, price.Float64(), 0.11, "the price is the last one before the fault")
+				if bugID == "KE3" || bugID == "KE5" {
+					require.GreaterOrEqual(t, *g.feed.Inspect().Pairs[0].EvidenceAgeMs, gapPeriod.Milliseconds())
+				}
+			})
+		})
+	}
+}
+
+// The true price falls to 85 just after ambiguousFaultAt.
+func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
+	for bugID, getQuote := range map[string]ambiguousInput{
 		// The third vendor has shown the same fall before. Here the price falls 1 s before the sample, just after the others have frozen.
 		"KE8": func(vendorIndex int, elapsed time.Duration) stream.Quote {
 			const frozenAt = ambiguousFaultAt + gapPeriod - time.Second
@@ -78,23 +96,12 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 		},
 	} {
 		t.Run(bugID, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { checkAmbiguousInput(t, bugID, getQuote) })
+			synctest.Test(t, func(t *testing.T) {
+				g := startGapTest(t, getQuote)
+				requirePrice(t, 0, g.sampleAt(ambiguousFaultAt+gapPeriod))
+				requireBounds(t, g.feed, 85, 2000)
+			})
 		})
-	}
-}
-
-func checkAmbiguousInput(t *testing.T, bugID string, getQuote ambiguousInput) {
-	g := startGapTest(t, getQuote)
-	price := g.sampleAt(ambiguousFaultAt + gapPeriod)
-	if bugID == "KE8" || bugID == "KE9" || bugID == "SO73" {
-		requirePrice(t, 0, price)
-		requireBounds(t, g.feed, 85, 2000)
-		return
-	}
-	knownbug.ExpectFailure(t, bugID, findPriceError(price, 85))
-	require.InDelta(t, 100, price.Float64(), 0.11, "the price is the last one before the fault")
-	if bugID == "KE3" || bugID == "KE5" {
-		require.GreaterOrEqual(t, *g.feed.Inspect().Pairs[0].EvidenceAgeMs, gapPeriod.Milliseconds())
 	}
 }
 
@@ -137,7 +144,7 @@ func TestKnownLastTradesMissALaterMove(t *testing.T) {
 }
 
 // The true price is 100.
-func TestAmbiguousInputsLeaveAHealthyPairPriced(t *testing.T) {
+func TestKnownAmbiguousInputsUnpriceAHealthyPair(t *testing.T) {
 	for bugID, getQuote := range map[string]ambiguousInput{
 		// The local clock is 15 s fast, and one vendor turns wrong 10 s before the sample.
 		"KE21": func(vendorIndex int, elapsed time.Duration) stream.Quote {

@@ -2,7 +2,7 @@
 
 - **State:** assumption, checked by an independent model-made [review](../review-bounds-and-restarts.md). Dispersed venues are fixed. A healthy market gives the same input: two right vendors and a wrong one, or no move after the last trade.
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestBoundsCoverDispersedVenues`, `TestAmbiguousInputsSetNoWrongPrice`, `TestKnownLastTradesMissALaterMove`
+- **Test:** `TestBoundsCoverDispersedVenues`, `TestKnownAmbiguousInputsSetAWrongPrice`, `TestKnownLastTradesMissALaterMove`
 
 The first is the input of two right vendors and a wrong one. In the design review, a veto priced under 1% with one wrong vendor, and 5 to 16% of a dispersed crash.
 

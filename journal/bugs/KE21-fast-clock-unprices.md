@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. [The steps of wide books no longer widen busy streams](../source-limits.md#a-fast-clock). Against a contradicting book, a fast clock still dates orders too early.
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestAmbiguousInputsLeaveAHealthyPairPriced`
+- **Test:** `TestKnownAmbiguousInputsUnpriceAHealthyPair`
 
 It is the input of late vendors, and tolerating it caused KE6.
 

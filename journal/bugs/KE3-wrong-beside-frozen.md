@@ -2,9 +2,9 @@
 
 - **State:** assumption, checked by an independent model-made [review](../review-bounds-and-restarts.md). The random case is fixed, and the age shows the rest. A healthy market gives the same input: one busy book and two quiet ones at a constant price.
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestAmbiguousInputsSetNoWrongPrice`
+- **Test:** `TestKnownAmbiguousInputsSetAWrongPrice`
 
-A quote without a new order in 4 minutes is no longer a second vendor; the limit was an hour. The rest is the input of a healthy thin book, and an expected failure in `TestAmbiguousInputsSetNoWrongPrice`.
+A quote without a new order in 4 minutes is no longer a second vendor; the limit was an hour. The rest is the input of a healthy thin book, and an expected failure in `TestKnownAmbiguousInputsSetAWrongPrice`.
 
 In 1,000 new seeds of the generators that combine freezes with outliers, a frozen book confirmed the outlier of another frozen vendor in about 1% of the cases, by up to 27%. An outlier at a new price is a new order, so two vendors are then wrong together.
 

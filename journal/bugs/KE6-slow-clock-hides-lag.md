@@ -2,7 +2,7 @@
 
 - **State:** open. It was listed as an assumption, because two timely vendors, a right clock and one wrong vendor give the same quotes. But the node also has the members' clock readings. Dating quotes by their weighted median [was not built](../sound-price-rules.md#not-fixed), and would not help if most of the weight is slow.
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestAmbiguousInputsSetNoWrongPrice`
+- **Test:** `TestKnownAmbiguousInputsSetAWrongPrice`
 
 Timestamps that stepped ahead were ignored, although a recovery looks the same. They now count, which widens KE21. A supporter is also dated by the clock of the dissenter; that rule has no test of its own.
 
