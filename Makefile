@@ -1,5 +1,5 @@
 .PHONY: build test test-heavy long accuracy faultproxy faultproxy-typescript deadlines operations baseline race race-heavy race-client race-feed lab lab-upgrade upgrade lint model mutate typescript generate clean
-.PHONY: package test-package relay contract-tools test-contracts devnet-evm
+.PHONY: compile-tests package test-package relay contract-tools test-contracts devnet-evm
 
 build:
 	go build -o bin/ ./cmd/... ./examples/liquidator ./check/cmd/oracle-check
@@ -9,7 +9,8 @@ test:
 
 # These packages take most of the processor time and disk syncs, and have no deadline in real time.
 SIMULATION_PACKAGES = ./internal/faulttest/sim ./internal/protocol/replica ./internal/protocol/scenarios/... ./internal/feed
-HEAVY_PACKAGES = ./chain/... ./internal/store/... ./internal/protocol/consensus ./internal/protocol/signing ./internal/faulttest/adversary
+HEAVY_PACKAGES = ./chain/... ./internal/store/... ./internal/protocol/consensus ./internal/protocol/signing ./internal/faulttest/adversary \
+	./internal/faulttest/byzantine ./cmd/oracle-sim
 
 # `make test` takes these results from Go's cache afterwards, so its tests of real processes have the machine to themselves.
 test-heavy:
@@ -25,9 +26,19 @@ accuracy:
 	$(if $(wildcard $(MARKET_DATA)),,@echo "OMITTED: the replays of recorded markets, because MARKET_DATA ($(MARKET_DATA)) does not exist")
 	go test ./internal/feed -timeout 60m -long $(if $(wildcard $(MARKET_DATA)),-market-data $(abspath $(MARKET_DATA)))
 
+# These packages run the programs as separate processes, which are built without the race detector.
+# It would slow only their vendors, proxies and readers, until these miss the timeouts of the programs.
+PROCESS_PACKAGES = ./test/... ./internal/faulttest/faultproxy
+
 # A simulation runs on one goroutine, and the packages of simulator tests take 6 minutes under the race detector.
 race:
-	go test -race $(filter-out $(shell go list $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES) ./client),$(shell go list ./...))
+	go test -race -timeout 30m $(filter-out $(shell go list $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES) $(PROCESS_PACKAGES) ./client),$(shell go list ./...))
+
+# Compiles the tests, so that no compiler runs beside those with timeouts in real time.
+compile-tests:
+	go test -run '^$$' ./... >/dev/null
+	go test -race -run '^$$' ./... >/dev/null
+	cd relay && go test -run '^$$' ./... >/dev/null
 
 race-heavy:
 	go test -race $(HEAVY_PACKAGES) -timeout 60m
