@@ -42,7 +42,7 @@ func listFiles(patterns []string) (paths []string, err error) {
 }
 
 func newMutateCommand() *cobra.Command {
-	check := mutation.Check{Root: "."}
+	check := mutation.Check{Root: ".", ExpectedSurvivors: strings.Split(survivorList, "\n")}
 	command := &cobra.Command{Use: "mutate [REGEXP]", Args: cobra.MaximumNArgs(1),
 		Short: "Check that the tests catch a change of each condition in the safety code; run it in the repository root"}
 	command.Flags().IntVar(&check.WorkerCount, "workers", runtime.GOMAXPROCS(0), "mutants that run in parallel")

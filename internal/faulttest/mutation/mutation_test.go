@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -72,4 +73,47 @@ func TestSurvivorsAreTheConditionsThatNoTestDecides(t *testing.T) {
 	require.Equal(t, []string{
 		"a.go isAdmitted: isMember() => true", "a.go isAdmitted: weight>100 => >=", "a.go isAdmitted: weight >= 3 => >",
 	}, survivors)
+}
+
+// TestSecond calls isAdmitted with a weight of 3 only in a process that has run TestFirst.
+const dependentTests = `package example
+
+import "testing"
+
+var weight = 4
+
+func TestFirst(*testing.T) { weight = 3 }
+
+func TestSecond(t *testing.T) {
+	if !isAdmitted(weight, func() bool { return true }) && weight == 3 {
+		t.Fail()
+	}
+}
+`
+
+func TestUnexpectedSurvivorOfTheReachingTestsRunsAgainstTheWholePackage(t *testing.T) {
+	root := writeExampleModule(t)
+	require.NoError(t, os.WriteFile(filepath.Join(root, "a_test.go"), []byte(dependentTests), 0o600))
+	check := Check{Root: root, Files: []string{"a.go"}, Packages: []string{"."}, Filter: regexp.MustCompile("=> false"), WorkerCount: 2,
+		ExpectedSurvivors: []string{"a.go isAdmitted: isMember() => false"}}
+	outcomes, err := check.Run(t.Context())
+	require.NoError(t, err)
+	catchers := map[string]string{}
+	for _, outcome := range outcomes {
+		catchers[outcome.Name] = outcome.CaughtBy
+	}
+	require.Equal(t, root, catchers["a.go isAdmitted: weight >= 3 => false"])
+	require.Contains(t, catchers, check.ExpectedSurvivors[0])
+	require.Empty(t, catchers[check.ExpectedSurvivors[0]])
+}
+
+func TestBatchesHaveEveryReachingTestAndSlowTestsRunAlone(t *testing.T) {
+	reached := map[int]bool{7: true}
+	s := &suite{tests: []*testBaseline{
+		{"TestA", time.Millisecond, reached}, {"TestB", time.Millisecond, nil}, {"TestC", time.Millisecond, reached},
+		{"TestD", time.Second, reached}, {"TestE", time.Second, reached},
+	}}
+	require.Equal(t, []batch{
+		{s, []string{"TestA", "TestC"}, 2 * time.Millisecond}, {s, []string{"TestD"}, time.Second}, {s, []string{"TestE"}, time.Second},
+	}, s.listBatches(7))
 }

@@ -1,30 +1,22 @@
 package mutation
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
 //go:embed switch.go.txt
 var switchSource string
-
-// A mutant that makes a test binary use this much more CPU time than its baseline counts as caught.
-const (
-	cpuFactor = 3
-	cpuMargin = 3 * time.Second
-)
 
 // Check describes one run. Paths are relative to Root, the directory of a Go module.
 type Check struct {
@@ -34,6 +26,8 @@ type Check struct {
 	// Filter selects the mutants whose name it matches.
 	Filter      *regexp.Regexp
 	WorkerCount int
+	// ExpectedSurvivors names the mutants that run only against the tests that reach them, and not also against whole packages.
+	ExpectedSurvivors []string
 }
 
 // Outcome is the result for one mutant.
@@ -43,14 +37,6 @@ type Outcome struct {
 	CaughtBy string
 	// IsReached is false if the mutant changes the value of its condition in no test.
 	IsReached bool
-}
-
-// suite is the test binary of one package.
-type suite struct {
-	directory, binary string
-	// cpuTime is that of the baseline run.
-	cpuTime        time.Duration
-	reachedMutants map[int]bool
 }
 
 // Run returns the outcome of each selected mutant. It leaves the source files untouched.
@@ -69,23 +55,18 @@ func (c *Check) Run(ctx context.Context) ([]Outcome, error) {
 		return nil, err
 	}
 
-	suites := make([]*suite, len(c.Packages))
-	var group errgroup.Group
-	group.SetLimit(c.WorkerCount)
-	for index, name := range c.Packages {
-		suites[index] = &suite{directory: filepath.Join(c.Root, name), binary: filepath.Join(directory, fmt.Sprintf("%d.test", index))}
-		group.Go(func() error { return suites[index].runBaseline(ctx, overlayPath) })
-	}
-	if err := group.Wait(); err != nil {
+	suites, err := c.buildSuites(ctx, directory, overlayPath)
+	if err != nil {
 		return nil, err
 	}
 
-	slices.SortFunc(suites, func(a, b *suite) int { return int(a.cpuTime - b.cpuTime) })
+	var group errgroup.Group
+	group.SetLimit(c.WorkerCount)
 	outcomes := make([]Outcome, len(mutants))
 	for index, mutant := range mutants {
 		if c.Filter.MatchString(mutant.Name) {
 			group.Go(func() error {
-				outcomes[index] = testMutant(ctx, suites, index, mutant)
+				outcomes[index] = c.testMutant(ctx, suites, index, mutant)
 				return ctx.Err()
 			})
 		}
@@ -137,49 +118,26 @@ func writeOverlay(directory string, sources map[string][]byte) (overlayPath stri
 	return overlayPath, os.WriteFile(overlayPath, overlay, 0o600)
 }
 
-var reachedPattern = regexp.MustCompile(`\nreached mutant (\d+)\n`)
-
-func (s *suite) runBaseline(ctx context.Context, overlayPath string) error {
-	build := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", s.binary)
-	build.Dir = s.directory
-	if output, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("build the tests of %s: %w\n%s", s.directory, err, output)
-	}
-	baseline := s.newCommand(ctx, "ACTIVE_MUTANT=-1")
-	output, err := baseline.CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("the tests of %s fail without a mutant: %w\n%s", s.directory, err, reachedPattern.ReplaceAll(output, nil))
-	}
-
-	s.cpuTime = baseline.ProcessState.UserTime()
-	s.reachedMutants = map[int]bool{}
-	for _, match := range reachedPattern.FindAllSubmatch(output, -1) {
-		index, _ := strconv.Atoi(string(match[1])) // The pattern admits only digits.
-		s.reachedMutants[index] = true
-	}
-	return nil
-}
-
-func (s *suite) newCommand(ctx context.Context, variables ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, s.binary, "-test.failfast", "-test.timeout=20m")
-	command.Dir = s.directory
-	// A failing property test would otherwise write its input to testdata, and spend time on shrinking it.
-	defaults := []string{"GOMAXPROCS=1", "GOGC=400", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=1ms"}
-	command.Env = slices.Concat(os.Environ(), defaults, variables)
-	return command
-}
-
-func testMutant(ctx context.Context, suites []*suite, index int, mutant Mutant) Outcome {
-	outcome := Outcome{Mutant: mutant}
+// testMutant runs the tests that reach the mutant, the quickest first, until one fails.
+func (c *Check) testMutant(ctx context.Context, suites []*suite, index int, mutant Mutant) Outcome {
+	var batches, wholeSuites []batch
 	for _, s := range suites {
-		if !s.reachedMutants[index] {
-			continue
+		if reaching := s.listBatches(index); len(reaching) > 0 {
+			batches = append(batches, reaching...)
+			wholeSuites = append(wholeSuites, batch{suite: s, cpuTime: s.cpuTime})
 		}
-		outcome.IsReached = true
-		cpuLimit := cpuFactor*s.cpuTime + cpuMargin
-		err := s.newCommand(ctx, fmt.Sprintf("ACTIVE_MUTANT=%d", index), fmt.Sprintf("MUTANT_CPU_LIMIT=%v", cpuLimit)).Run()
-		if err != nil {
-			outcome.CaughtBy = s.directory
+	}
+	compareCPUTime := func(a, b batch) int { return cmp.Compare(a.cpuTime, b.cpuTime) }
+	slices.SortStableFunc(batches, compareCPUTime)
+	// A test with random inputs, or with a cache that another test fills, can reach more than it did in its baseline run.
+	if !slices.Contains(c.ExpectedSurvivors, mutant.Name) {
+		batches = append(batches, slices.SortedFunc(slices.Values(wholeSuites), compareCPUTime)...)
+	}
+
+	outcome := Outcome{Mutant: mutant, IsReached: len(batches) > 0}
+	for _, b := range batches {
+		if b.catchesMutant(ctx, index) {
+			outcome.CaughtBy = b.suite.directory
 			break
 		}
 	}
