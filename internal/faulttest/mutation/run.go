@@ -124,14 +124,16 @@ func (c *Check) testMutant(ctx context.Context, suites []*suite, index int, muta
 	for _, s := range suites {
 		if reaching := s.listBatches(index); len(reaching) > 0 {
 			batches = append(batches, reaching...)
-			wholeSuites = append(wholeSuites, batch{suite: s, cpuTime: s.cpuTime})
+			wholeSuites = append(wholeSuites, batch{suite: s})
 		}
 	}
-	compareCPUTime := func(a, b batch) int { return cmp.Compare(a.cpuTime, b.cpuTime) }
-	slices.SortStableFunc(batches, compareCPUTime)
+	// Quick batches keep the order of suites, because an endless loop runs until the CPU limit of its suite.
+	slices.SortStableFunc(batches, func(a, b batch) int {
+		return cmp.Compare(max(a.cpuTime, maxBatchCPUTime), max(b.cpuTime, maxBatchCPUTime))
+	})
 	// A test with random inputs, or with a cache that another test fills, can reach more than it did in its baseline run.
 	if !slices.Contains(c.ExpectedSurvivors, mutant.Name) {
-		batches = append(batches, slices.SortedFunc(slices.Values(wholeSuites), compareCPUTime)...)
+		batches = append(batches, wholeSuites...)
 	}
 
 	outcome := Outcome{Mutant: mutant, IsReached: len(batches) > 0}

@@ -22,6 +22,9 @@ const (
 	cpuMargin = 3 * time.Second
 )
 
+// maxBatchCPUTime bounds the sum of the baseline times of tests that share a process.
+const maxBatchCPUTime = 300 * time.Millisecond
+
 // suite is the test binary of one package.
 type suite struct {
 	directory, binary string
@@ -46,7 +49,7 @@ type batch struct {
 	cpuTime   time.Duration
 }
 
-// buildSuites writes the test binary of each package to directory, and runs the baseline of each test.
+// buildSuites writes the test binary of each package to directory, and runs the baseline of each test. The quickest suite is first.
 func (c *Check) buildSuites(ctx context.Context, directory, overlayPath string) ([]*suite, error) {
 	suites := make([]*suite, len(c.Packages))
 	var group errgroup.Group
@@ -74,6 +77,7 @@ func (c *Check) buildSuites(ctx context.Context, directory, overlayPath string) 
 			s.cpuTime += test.cpuTime
 		}
 	}
+	slices.SortFunc(suites, func(a, b *suite) int { return cmp.Compare(a.cpuTime, b.cpuTime) })
 	return suites, nil
 }
 
@@ -132,7 +136,6 @@ func (s *suite) newCommand(ctx context.Context, selectionFlag string, variables 
 // listBatches groups the tests that reach a mutant. Quick tests share the start of a process, and a slow test runs alone,
 // because -test.failfast does not stop the parallel tests that have begun.
 func (s *suite) listBatches(mutantIndex int) (batches []batch) {
-	const maxBatchCPUTime = 300 * time.Millisecond
 	for _, test := range s.tests {
 		if !test.reachedMutants[mutantIndex] {
 			continue
