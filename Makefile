@@ -1,5 +1,5 @@
 .PHONY: build test test-heavy long accuracy faultproxy faultproxy-typescript deadlines operations baseline race race-heavy race-client race-feed lab lab-upgrade upgrade lint model mutate typescript generate clean
-.PHONY: compile-tests package test-package relay contract-tools test-contracts devnet-evm
+.PHONY: test-light compile-tests package test-package relay contract-tools test-contracts devnet-evm
 
 build:
 	go build -o bin/ ./cmd/... ./examples/liquidator ./check/cmd/oracle-check
@@ -16,6 +16,10 @@ HEAVY_PACKAGES = ./chain/... ./internal/store/... ./internal/protocol/consensus 
 test-heavy:
 	go test $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES) -timeout 60m
 
+# The packages that `make test-heavy long accuracy` leaves out. Tests of real processes then have the machine to themselves.
+test-light:
+	go test $(filter-out $(shell go list $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES)),$(shell go list ./...))
+
 # The exhaustive search of the voting rules, and every scripted attack.
 long:
 	go test ./internal/protocol/consensus ./internal/protocol/signing ./internal/protocol/scenarios/*/ ./internal/faulttest/adversary -timeout 60m -long
@@ -30,9 +34,22 @@ accuracy:
 # It would slow only their vendors, proxies and readers, until these miss the timeouts of the programs.
 PROCESS_PACKAGES = ./test/... ./internal/faulttest/faultproxy
 
+# These are slow, and each of their simulations or searches runs on one goroutine, so the race detector has nothing to find.
+# `go test` without -race runs them. Remove a name if its test begins to share data between goroutines.
+SEQUENTIAL_TESTS = \
+	TestEveryHonestMemberVotesForAnHonestProposalUnlessAThirdIsOmitted TestClosedMemberVotesOnlyForFrozenCommitsAndOmitsOnlyWaivedOnes \
+	TestEveryRestartKeepsWhatCanBeCertifiedAndCanBeDecided TestFenceCoversEverySlotThatAnEarlierProcessCouldOpen \
+	TestAllExecutionsAreSafeAndMakeProgress TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers \
+	TestEveryChoiceOfEveryFieldIsSent TestGeneratorDrawsEveryChoice TestSearchFindsNoViolation TestStoredAttacksFail \
+	TestLateProposalsOfAFaultyLeaderViolateNoInvariant TestAttackReplaysFromItsFile TestShrinkingKeepsOnlyTheCause \
+	TestEachBehaviorFiresAndReachesHonestMembers TestLeaderBehaviorsChangeTheProposals TestSignerRefusesNoHonestMember \
+	TestSlowestAttackIsStoredAndReplays TestSlowEntriesAndPacketLossMissNoDeadline \
+	TestQuietPairsStayPricedAcrossACleanRestart TestQuietPairsStayPricedAcrossAPowerLoss TestStreamsThatFreezeShortlyBeforeASamplePriceNothing
+RACE_FLAGS = -race -skip '^($(subst $() ,|,$(SEQUENTIAL_TESTS)))$$'
+
 # A simulation runs on one goroutine, and the packages of simulator tests take 6 minutes under the race detector.
 race:
-	go test -race -timeout 30m $(filter-out $(shell go list $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES) $(PROCESS_PACKAGES) ./client),$(shell go list ./...))
+	go test $(RACE_FLAGS) -timeout 30m $(filter-out $(shell go list $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES) $(PROCESS_PACKAGES) ./client),$(shell go list ./...))
 
 # Compiles the tests, so that no compiler runs beside those with timeouts in real time.
 compile-tests:
@@ -41,7 +58,7 @@ compile-tests:
 	cd relay && go test -run '^$$' ./... >/dev/null
 
 race-heavy:
-	go test -race $(HEAVY_PACKAGES) -timeout 60m
+	go test $(RACE_FLAGS) $(HEAVY_PACKAGES) -timeout 60m
 
 # Two threads that fire timers of one synctest bubble can abort the race detector (golang/go#78156), as hedged reads do.
 race-client:
@@ -49,7 +66,7 @@ race-client:
 
 # The feed's tests take as long as all others together, mostly in virtual time.
 race-feed:
-	go test -race ./internal/feed -timeout 60m
+	go test $(RACE_FLAGS) ./internal/feed -timeout 60m
 
 # The Go SDK and a gateway beside a faulty endpoint.
 faultproxy:
