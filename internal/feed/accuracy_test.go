@@ -191,11 +191,11 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 	knownUnsafeShares := map[[2]string]float64{
 		{market.KindVendorBias, market.SpreadsNarrow}:    0.425,
 		{market.KindVendorBias, market.SpreadsReal}:      0.626,
-		{market.KindVendorOutlier, market.SpreadsNarrow}: 0.419,
-		{market.KindVendorOutlier, market.SpreadsReal}:   0.476,
+		{market.KindVendorOutlier, market.SpreadsNarrow}: 0.433,
+		{market.KindVendorOutlier, market.SpreadsReal}:   0.517,
 	}
 	// maxAbstentionCounts is indexed like the faults.
-	maxAbstentionCounts := map[string][]int{market.SpreadsNarrow: {682, 678}, market.SpreadsReal: {1008, 775, 162, 114}}
+	maxAbstentionCounts := map[string][]int{market.SpreadsNarrow: {682, 693}, market.SpreadsReal: {1008, 831, 162, 114}}
 	var unpricedCountAtRealSpreads int
 	for faultIndex, fault := range []market.Fault{
 		{Kind: market.KindVendorBias, BiasBps: 300},

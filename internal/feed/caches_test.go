@@ -68,7 +68,11 @@ func TestOlderCacheDoesNotReplaceANewerQuote(t *testing.T) {
 			}
 			return map[string]any{"time": time.Now(), "rates": map[string]any{"BTC-USD": addJitter(100)}}
 		})})
-		requireRounds(t, f, "BTC-USD", 100, 100, 100)
+		requireRounds(t, f, "BTC-USD", 100)
+		for range 2 {
+			SampleNextRound(f, "BTC-USD")
+			RequireLateBounds(t, f, 100, backupLead+maxBaseLead)
+		}
 	})
 }
 
@@ -99,6 +103,9 @@ func TestCachedAggregatorIsPricedWithinItsAge(t *testing.T) {
 					case config.Sources[0].MaxAge.Duration == 0 &&
 						max(polls.getAge(), (elapsed-polls.getAge())%time.Minute) > 30*time.Second:
 						requirePrice(t, 0, price)
+					case elapsed > 90*time.Second && elapsed <= freezeAfter &&
+						config.Sources[0].MaxAge.Duration == 0 && polls.getAge() > time.Second:
+						RequireLateBounds(t, f, 100+elapsed.Minutes()/1000, polls.getAge())
 					case elapsed > 90*time.Second && elapsed <= freezeAfter:
 						requirePrice(t, 100, price)
 					case elapsed > freezeAfter+maxAge:

@@ -56,7 +56,7 @@ type evaluator struct {
 
 func (s *snapshot) newEvaluator(failedVendors liveness.VendorSet) *evaluator {
 	e := &evaluator{snapshot: s, failedVendors: failedVendors}
-	e.fusion.Now, e.fusion.IsDispersed = toInstant(s.takenAt), s.isDispersed
+	e.fusion.Now, e.fusion.DispersedRange = toInstant(s.takenAt), s.dispersedRange
 	for index, conversion := range s.plan.conversions {
 		rate := &liveness.Rate{Fusion: e.fusion, ImpliedAt: s.impliedAts[index]}
 		rate.Terms = e.collectTerms(nil, conversion)

@@ -26,7 +26,7 @@ func TestFlickerOfOneSideIsNoMove(t *testing.T) {
 }
 
 // One message of a noisy vendor is dated 20 s ahead, so the two busy ones count as late by its clock.
-func TestKnownTimestampThatWasAheadLetsNoiseUnpriceBusyBooks(t *testing.T) {
+func TestTimestampThatWasAheadLetsNoNoiseUnpriceBusyBooks(t *testing.T) {
 	for _, lead := range []time.Duration{0, 20 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 1))
@@ -37,11 +37,7 @@ func TestKnownTimestampThatWasAheadLetsNoiseUnpriceBusyBooks(t *testing.T) {
 				}
 				return bookMap{"X-USD": newBackdatedBook(100+(1+2*random.Float64())*float64(1-2*random.IntN(2)), 0)}
 			})
-			if s := startScriptedTest(t, busy, busy, noisy); lead == 0 {
-				requirePrice(t, 100, s.sampleUntil(2*time.Minute))
-			} else {
-				s.expectOnlyBounds("KE21", 2*time.Minute, 940)
-			}
+			requirePrice(t, 100, startScriptedTest(t, busy, busy, noisy).sampleUntil(2*time.Minute))
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
@@ -34,7 +32,9 @@ func RequireLateBounds(t *testing.T, f *Feed, price float64, maxAge time.Duratio
 	status := f.Inspect().Pairs[0]
 	requirePrice(t, price, status.Estimate)
 	requirePrice(t, 0, status.Price)
-	requireStatusBounds(t, status, 1e4*math.Expm1(0.01*(maxAge.Seconds()+0.2))+25, price)
+	// A report rounds its bounds outward, by a share of their distance.
+	widthBps := 1e4 * math.Expm1(0.01*(maxAge.Seconds()+0.2))
+	requireStatusBounds(t, status, max(widthBps+25, widthBps*1.07), price)
 }
 
 // SC1. The responses take 1.5 s, or the messages of the streams wait for 2 s from the start of the fall.
@@ -156,82 +156,146 @@ func TestOneSlowRequestMakesNoLaterResponseLate(t *testing.T) {
 	})
 }
 
-// The round starts 19 s before it was announced, and 2 s after the start of a fall that no standby poll has shown.
-func TestKnownEarlySampleMissesTheStartOfAFall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const sampleAt = 2*time.Minute + 11*time.Second
-		getPrice := newFallingPath(sampleAt - 2*time.Second)
-		vendor := toPolled(newTrackingVendor(getPrice, getBusyOrderTime))
-		s := startScriptedTest(t, vendor, vendor, vendor)
-		s.sampleUntil(2 * time.Minute)
-		time.Sleep(sampleAt - 2*time.Minute)
-		price := SampleFirmPrices(s.feed, s.pairs)[0]
-		knownbug.ExpectFailure(t, "SC1", findPriceError(price, getPrice(sampleAt)))
-		requirePrice(t, 100, price)
-	})
-}
-
-// The streams stall just after a heartbeat, and a fall begins with the stall.
-func TestKnownShortStallMissesTheStartOfAFall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const stallDuration = 1300 * time.Millisecond
-		vendor := newTrackingVendor(newConstantPath(100), getBusyOrderTime)
-		s := startScriptedTest(t, vendor, vendor, vendor)
-		s.sampleUntil(2 * time.Minute)
-		time.Sleep(stallDuration)
-		price := SampleFirmPrices(s.feed, s.pairs)[0]
-		knownbug.ExpectFailure(t, "SC1", findPriceError(price, newFallingPath(0)(stallDuration)))
-		requirePrice(t, 100, price)
-	})
-}
-
-// One of two timely streams dates its messages 2 s ahead for one second.
-func TestKnownFutureTimestampMakesAStreamLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const faultAt, lead = time.Minute, 2 * time.Second
-		faulty := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
-			// A price that is constant for 10 minutes has no estimate.
-			book := newStreamQuote(100+elapsed.Minutes()*1e-6, elapsed)
-			if book.Timestamp = virtualStart.Add(elapsed); elapsed > faultAt && elapsed <= faultAt+time.Second {
-				book.Timestamp = book.Timestamp.Add(lead)
+// SC1. The round starts 19 s before it was announced, and 2 s after the start of a fall that no standby poll has shown.
+func TestEarlySampleContainsTheStartOfAFall(t *testing.T) {
+	for _, minInterval := range []time.Duration{0, 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const sampleAt = 2*time.Minute + 11*time.Second
+			getPrice := newFallingPath(sampleAt - 2*time.Second)
+			vendor := toPolled(newTrackingVendor(getPrice, getBusyOrderTime))
+			vendor.minInterval = minInterval
+			s := startScriptedTest(t, vendor, vendor, vendor)
+			s.sampleUntil(2 * time.Minute)
+			time.Sleep(sampleAt - 2*time.Minute)
+			if price := SampleFirmPrices(s.feed, s.pairs)[0]; minInterval == 0 {
+				requirePrice(t, getPrice(sampleAt), price)
+			} else {
+				RequireLateBounds(t, s.feed, 100, 11200*time.Millisecond)
+				requireBounds(t, s.feed, getPrice(sampleAt), 1250)
 			}
-			return bookMap{"X-USD": book}
-		}}
-		s := startScriptedTest(t, faulty, newTrackingVendor(newConstantPath(100), getBusyOrderTime))
-		requirePrice(t, 100, s.sampleUntil(faultAt))
-		var violation error
-		if s.sampleUntil(faultAt+5*time.Minute) == chain.NoPrice {
-			violation = errors.New("two timely streams give no firm price 5 minutes after a wrong timestamp")
+			require.LessOrEqual(t, time.Since(virtualStart), sampleAt+refreshCheckInterval)
+		})
+	}
+}
+
+// The final polls of some of three vendors take 400 ms longer than usual, or never end.
+func TestAnnouncedSampleWaitsOnlyIfMostPollsAreDelayed(t *testing.T) {
+	for _, test := range []struct {
+		delayedCount        int
+		delay, expectedWait time.Duration
+		expectedPrice       float64
+	}{
+		{1, 400 * time.Millisecond, 0, 100},
+		{2, 400 * time.Millisecond, 200 * time.Millisecond, 100},
+		{2, 3 * time.Second, maxSampleWait, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const sampleAt = 2 * time.Minute
+			var vendors []scriptedVendor
+			for index := range 3 {
+				vendors = append(vendors, toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
+					if index < test.delayedCount && elapsed == sampleAt-maxBaseLead {
+						time.Sleep(test.delay)
+					}
+					return bookMap{"X-USD": newStreamQuote(100, elapsed)}
+				})))
+			}
+			requirePrice(t, test.expectedPrice, startScriptedTest(t, vendors...).sampleUntil(sampleAt))
+			require.InDelta(t, test.expectedWait, time.Since(virtualStart)-sampleAt, float64(refreshCheckInterval))
+			time.Sleep(test.delay)
+		})
+	}
+}
+
+// Each poll takes 100 ms. The first ones start 50 ms before the samples, which min_interval would repeat in every round.
+func TestPollsAtTheRateLimitEndBeforeTheSamples(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		vendors := MockVendors{"a": addLatency(100*time.Millisecond, serveBitcoin(100))}
+		f := StartMockFeed(t, time.Second, ParseConfig(t, FormatSources("a\nmin_interval = '1s'")), vendors)
+		time.Sleep(50 * time.Millisecond)
+		for range 5 {
+			SampleNextRound(f, "BTC-USD")
 		}
-		knownbug.ExpectFailure(t, "SC930", violation)
-		RequireLateBounds(t, s.feed, 100, lead)
-		requirePrice(t, 100, s.sampleUntil(faultAt+42*time.Minute))
+		requireRounds(t, f, "BTC-USD", 100, 100, 100, 100)
 	})
 }
 
-// Two streams without timestamps answer every ping after 600 ms, and the sample precedes a pong by 100 ms.
-func TestKnownDistantStreamWithoutTimestampsIsLate(t *testing.T) {
+// SC1. The streams stall just after a heartbeat, and a fall begins with the stall.
+func TestBoundsOfAShortStallContainTheStartOfAFall(t *testing.T) {
+	for stallDuration := 100 * time.Millisecond; stallDuration < 1500*time.Millisecond; stallDuration += 200 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			vendor := newTrackingVendor(newConstantPath(100), getBusyOrderTime)
+			s := startScriptedTest(t, vendor, vendor, vendor)
+			s.sampleUntil(2 * time.Minute)
+			time.Sleep(stallDuration)
+			price := SampleFirmPrices(s.feed, s.pairs)[0]
+			require.NoError(t, findPriceError(price, newFallingPath(0)(stallDuration)))
+			if stallDuration < 800*time.Millisecond {
+				requirePrice(t, 100, price)
+				return
+			}
+			RequireLateBounds(t, s.feed, 100, stallDuration)
+			requireBounds(t, s.feed, newFallingPath(0)(stallDuration), 200)
+		})
+	}
+}
+
+// startWithFutureTimestamps starts two timely vendors. One dates its books ahead by lead for duration after faultAt.
+func startWithFutureTimestamps(t *testing.T, isPolled bool, faultAt, lead, duration time.Duration) *scriptedTest {
+	faulty := scriptedVendor{isPolled: isPolled, hasTimestamps: isPolled, getBooks: func(elapsed time.Duration) bookMap {
+		// A price that is constant for 10 minutes has no estimate.
+		book := newStreamQuote(100+elapsed.Minutes()*1e-6, elapsed)
+		if book.Timestamp = virtualStart.Add(elapsed); elapsed > faultAt && elapsed <= faultAt+duration {
+			book.Timestamp = book.Timestamp.Add(lead)
+		}
+		return bookMap{"X-USD": book}
+	}}
+	return startScriptedTest(t, faulty, newTrackingVendor(newConstantPath(100), getBusyOrderTime))
+}
+
+// SC930.
+func TestFutureTimestampsMakeNoLaterObservationLate(t *testing.T) {
+	for _, isPolled := range []bool{false, true} {
+		for _, lead := range []time.Duration{900 * time.Millisecond, 2 * time.Second, 10 * time.Second} {
+			for _, faultAt := range []time.Duration{5500 * time.Millisecond, 2*time.Minute - 500*time.Millisecond} {
+				synctest.Test(t, func(t *testing.T) {
+					s := startWithFutureTimestamps(t, isPolled, faultAt, lead, time.Second)
+					requirePrice(t, 100, s.sampleUntil(2*time.Minute+gapPeriod))
+				})
+			}
+		}
+	}
+}
+
+// A stream that was late from its start, beside a clock that is as slow, sends the same timestamps if it recovers for a minute.
+func TestKnownFutureTimestampsOfAMinuteMakeAStreamLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const startAt, step, roundTrip = 2 * time.Minute, 100 * time.Millisecond, 600 * time.Millisecond
-		vendor := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newStreamQuote(100, elapsed)} }}
-		s := startScriptedTest(t, vendor, vendor)
-		requirePrice(t, 100, s.sampleUntil(startAt))
-		for elapsed := step; elapsed < gapPeriod+roundTrip; elapsed += step {
-			time.Sleep(step)
-			for _, current := range s.feed.sources {
-				book := newStreamQuote(100, startAt+elapsed)
-				book.Symbol, book.ReceivedAt = "X-USD", time.Now()
-				current.table.HandleQuote(book)
-				if elapsed%time.Second == roundTrip {
-					current.table.HandleHeartbeat(time.Now().Add(-roundTrip))
+		const lead = 2 * time.Second
+		s := startWithFutureTimestamps(t, false, 2*time.Minute, lead, time.Minute)
+		knownbug.ExpectFailure(t, "SC930", findAbstention(s.sampleUntil(7*time.Minute)))
+		RequireLateBounds(t, s.feed, 100, lead)
+		requirePrice(t, 100, s.sampleUntil(44*time.Minute))
+	})
+}
+
+// SC932. Two streams without timestamps answer every ping after roundTrip, and the sample precedes a pong by 100 ms.
+func TestDistantStreamWithoutTimestampsIsTimely(t *testing.T) {
+	for _, roundTrip := range []time.Duration{600 * time.Millisecond, 900 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const step = 100 * time.Millisecond
+			s := startScriptedTest(t, scriptedVendor{}, scriptedVendor{})
+			for elapsed := step; elapsed < gapPeriod+roundTrip; elapsed += step {
+				time.Sleep(step)
+				for _, current := range s.feed.sources {
+					book := newStreamQuote(100, elapsed)
+					book.Symbol, book.ReceivedAt = "X-USD", time.Now()
+					current.table.HandleQuote(book)
+					if elapsed%time.Second == roundTrip {
+						current.table.HandleHeartbeat(time.Now().Add(-roundTrip))
+					}
 				}
 			}
-		}
-		var violation error
-		if SampleFirmPrices(s.feed, s.pairs)[0] == chain.NoPrice {
-			violation = errors.New("two streams with a round trip of 600 ms give no firm price")
-		}
-		knownbug.ExpectFailure(t, "SC932", violation)
-		RequireLateBounds(t, s.feed, 100, time.Second+roundTrip)
-	})
+			requirePrice(t, 100, SampleFirmPrices(s.feed, s.pairs)[0])
+		})
+	}
 }

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -10,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
+
+// maxDispersedWidthBps is the range of venues that are 300 bps apart, with their spreads and the rounding of the bounds.
+const maxDispersedWidthBps = 315
 
 // sampleBesideDispersedPairs returns the report of X-USD, whose five books are offsetsBps from 100. In the other pairs, the
 // vendors are dispersionBps apart.
@@ -45,7 +46,7 @@ func TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice(t *testing.T) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			status := sampleBesideDispersedPairs(t, 300, offsetsBps)
 			require.Equal(t, chain.NoPrice, status.Price)
-			requireStatusBounds(t, status, 205, 100)
+			requireStatusBounds(t, status, maxDispersedWidthBps, 100)
 			require.NotEqual(t, chain.NoPrice, sampleBesideDispersedPairs(t, 0, offsetsBps).Price, "without a dispersion in other pairs")
 		})
 	}
@@ -54,11 +55,11 @@ func TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice(t *testing.T) {
 // SO541. The true price is 100. All books overlap below it, but only because most are wide.
 func TestWideBooksThatOverlapOnOneSideOfADispersedMarketGiveWideBounds(t *testing.T) {
 	status := sampleBesideDispersedPairs(t, 300, [5][2]float64{{-117, -109}, {-182, -94}, {-235, -51}, {-113, -24}, {-145, 41}})
-	requireStatusBounds(t, status, 205, 100)
+	requireStatusBounds(t, status, maxDispersedWidthBps, 100)
 
 	status = sampleBesideDispersedPairs(t, 300, [5][2]float64{{-84, -76}, {-150, -70}, {-160, -20}, {-90, -20}, {-100, -10}})
 	require.Equal(t, chain.NoPrice, status.Price)
-	requireStatusBounds(t, status, 205, 100)
+	requireStatusBounds(t, status, maxDispersedWidthBps, 100)
 }
 
 func TestAgreeingBooksAtAPegStayFirmBesideDispersedPairs(t *testing.T) {
@@ -84,7 +85,7 @@ func TestFastClockHidesNoDispersion(t *testing.T) {
 		}
 		test := startScriptedTest(t, vendors...)
 		require.Equal(t, chain.NoPrice, test.sampleUntil(2*time.Minute))
-		requireBounds(t, test.feed, 100, 250)
+		requireBounds(t, test.feed, 100, maxDispersedWidthBps)
 	})
 }
 
@@ -99,16 +100,16 @@ func TestTwoOfThreeVendorsShowADispersion(t *testing.T) {
 		}
 		s := startScriptedTest(t, vendors...)
 		requirePrice(t, 0, s.sampleUntil(time.Minute))
-		requireBounds(t, s.feed, 100, 205)
+		requireBounds(t, s.feed, 100, 210)
 	})
 }
 
-// Each of two vendors is 1.5% off in 8 pairs, in which the other two agree.
-func TestKnownTwoVendorsThatAreWrongInDifferentPairsShowADispersion(t *testing.T) {
+// SO931. Each of two vendors is 1.5% off in 8 pairs, in which the other two agree. So can a dispersion begin, as in the sixth minute.
+func TestTwoVendorsThatStayWrongInDifferentPairsShowNoDispersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const wrongPairCount = 8
 		var pairs []string
-		for index := range 2 * wrongPairCount {
+		for index := range 4 * wrongPairCount {
 			pairs = append(pairs, fmt.Sprintf("W%02d-USD", index))
 		}
 		var vendors []scriptedVendor
@@ -116,7 +117,8 @@ func TestKnownTwoVendorsThatAreWrongInDifferentPairsShowADispersion(t *testing.T
 			vendors = append(vendors, scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
 				books := bookMap{"X-USD": newBook(100, 2, elapsed)}
 				for index, pair := range pairs {
-					if books[pair] = books["X-USD"]; index/wrongPairCount == vendorIndex {
+					books[pair] = books["X-USD"]
+					if index/wrongPairCount%2 == vendorIndex && (index < 2*wrongPairCount || elapsed > 5*time.Minute) {
 						books[pair] = newBook(101.5, 2, elapsed)
 					}
 				}
@@ -126,11 +128,26 @@ func TestKnownTwoVendorsThatAreWrongInDifferentPairsShowADispersion(t *testing.T
 		s := startScriptedTest(t, vendors...)
 		s.pairs = append(s.pairs, pairs...)
 		s.feed.SetPairs(s.pairs)
-		var violation error
-		if s.sampleUntil(time.Minute) == chain.NoPrice {
-			violation = errors.New("X-USD has no firm price, although all three vendors agree on it")
-		}
-		knownbug.ExpectFailure(t, "SO931", violation)
+		requirePrice(t, 0, s.sampleUntil(3*time.Minute))
 		requireBounds(t, s.feed, 100, 205)
+		requirePrice(t, 100, s.sampleUntil(3*time.Minute+gapPeriod))
+		requirePrice(t, 100, s.sampleUntil(5*time.Minute))
+		requirePrice(t, 0, s.sampleUntil(5*time.Minute+gapPeriod))
+	})
+}
+
+// SO281. The true price is 100. The venues are up to 150 bps from the market in other pairs, and all three are near that limit in X-USD.
+func TestBoundsReachTheMarketFromTheEdgeOfADispersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var vendors []scriptedVendor
+		for index := range 3 {
+			vendors = append(vendors, scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+				books := bookMap{"X-USD": newBook(101.5-0.1*float64(index), 2, elapsed)}
+				return books.addBusyBooks("", newBook(98.5+1.5*float64(index), 2, elapsed))
+			}})
+		}
+		s := startScriptedTest(t, vendors...)
+		requirePrice(t, 0, s.sampleUntil(time.Minute))
+		requireBounds(t, s.feed, 100, maxDispersedWidthBps)
 	})
 }

@@ -37,7 +37,7 @@ func (f *Feed) claimPoll(polled *source) (now time.Time, delay time.Duration) {
 		return now, closedPollInterval
 	}
 	polled.dueAt, polled.isStandbyPoll = f.schedule.planPoll(&polled.history, now)
-	if polled.history.startedAt.Before(f.resumedAt) {
+	if polled.history.startedAt.Before(getLater(f.resumedAt, polled.requestedAt)) {
 		polled.dueAt = f.schedule.findEarliestPoll(&polled.history)
 		polled.isStandbyPoll = false
 	}
@@ -104,6 +104,7 @@ func (f *Feed) recordPoll(polled *source, startedAt time.Time, failure *pollErro
 	}
 	if !startedAt.Before(f.resumedAt) {
 		history.latency = max(duration, history.latency-(history.latency-duration)/4)
+		history.lastLatency = duration
 	}
 	history.needsFollowUp = !history.needsFollowUp && startedAt.Sub(history.succeededAt) > f.schedule.window*3/2
 	history.succeededAt = startedAt

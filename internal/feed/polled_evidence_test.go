@@ -73,9 +73,13 @@ func TestMinIntervalExtendsNoAgeLimit(t *testing.T) {
 			f := StartMockFeed(t, 20*time.Second, config, MockVendors{"a": polls.wrap(serveBitcoin(100))})
 			for range 30 {
 				price := SampleNextRound(f, "BTC-USD")[0]
-				if polls.getAge() > 30*time.Second {
-					requirePrice(t, 0, price)
-				} else if time.Since(virtualStart) > time.Minute {
+				switch {
+				case polls.getAge() > 30*time.Second:
+					require.False(t, f.Inspect().Pairs[0].HasEstimate())
+				case time.Since(virtualStart) <= time.Minute:
+				case polls.getAge() > time.Second:
+					RequireLateBounds(t, f, 100, polls.getAge())
+				default:
 					requirePrice(t, 100, price)
 				}
 			}

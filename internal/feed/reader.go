@@ -50,6 +50,7 @@ func (f *Feed) getGrace(current *source) time.Duration {
 func (f *Feed) newSourceReader(current *source, now time.Time) sourceReader {
 	timing := liveness.Timing{
 		Now: toInstant(now), Window: f.getWindow(current), Grace: f.getGrace(current), IsStream: current.client != nil,
+		IsRateLimited: current.history.minInterval > f.schedule.period,
 	}
 	reader := sourceReader{
 		Reader: current.table.NewReader(timing), wallTime: now, maxObservationAge: f.schedule.getMaxAge(&current.history),

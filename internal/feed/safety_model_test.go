@@ -220,6 +220,12 @@ func (s bookSet) isAgreed() bool {
 func (s bookSet) hasSafePrice(allBooks bookSet) bool {
 	median := s.findMedian()
 	start := allBooks.findEvidenceStart(median, func(book *servedBook) time.Time { return book.lastJumpAt })
+	for _, book := range allBooks {
+		// Until the vendor's next order, its return from a jump may be the outlier.
+		if book.possibleOrderAt.Before(book.lastJumpAt) && book.lastJumpAt.After(start) {
+			start = book.lastJumpAt
+		}
+	}
 	hasRecentPrice := computeRatio(median, 1) <= 1.01
 	var active bookSet
 	// A book that has stopped may show a freeze of all vendors, unless another has had an order since.

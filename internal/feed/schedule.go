@@ -48,8 +48,8 @@ type pollHistory struct {
 	// succeededAt is the start of the last successful poll.
 	succeededAt time.Time
 	retryAt     time.Time
-	// latency is a decaying maximum of the durations of successful polls.
-	latency time.Duration
+	// latency is a decaying maximum of the durations of successful polls, and lastLatency the last of them.
+	latency, lastLatency time.Duration
 	// needsFollowUp is true if the last response had no recent predecessor to be compared with.
 	needsFollowUp bool
 }
@@ -154,6 +154,10 @@ func (s *schedule) findNextPoll(history *pollHistory, now time.Time) time.Time {
 	}
 	if history.startedAt.Before(s.steppedAt) && !getLater(earliest, now).After(latest) {
 		return earliest
+	}
+	if history.minInterval >= s.period && earliest.After(final) && earliest.Add(history.latency).After(s.expectedAt) {
+		// The response would miss the sample, and the rate limit would keep that phase in the following rounds.
+		return getLater(earliest, s.expectedAt.Add(s.getBaseLead()))
 	}
 	return getLater(final, earliest)
 }

@@ -268,7 +268,11 @@ func TestBackupPollReplacesAFailedFinalPoll(t *testing.T) {
 				serveBitcoin(100)(writer, request)
 			}
 		}})
-		requireRounds(t, f, "BTC-USD", 100, 100, 100)
+		requireRounds(t, f, "BTC-USD", 100)
+		for range 2 {
+			SampleNextRound(f, "BTC-USD")
+			RequireLateBounds(t, f, 100, backupLead+maxBaseLead)
+		}
 		require.Equal(t, "HTTP status 502", f.Inspect().Sources[0].Error)
 	})
 }

@@ -47,6 +47,25 @@ func collectPricesAfterEvent(t *testing.T, roundCount int, exchanges ...*mockExc
 	return collectPrices(f, roundCount, "X-USD")
 }
 
+// No message shows that these streams are current, so each sample needs the answer to a recent ping.
+func TestSilentStreamsAreTimelyAtAnnouncedAndOtherSamples(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getBook := func(elapsed time.Duration) mockBook { return newBook(100, elapsed, 5*time.Second) }
+		exchanges := []*mockExchange{newExchange("binance", "X-USD", getBook), newExchange("okx", "X-USD", getBook)}
+		f := startExchangeFeed(t, []string{"X-USD"}, exchanges...)
+		collectPrices(f, 2, "X-USD")
+		for _, isAnnounced := range []bool{true, false} {
+			for delay := time.Second; delay < 3*time.Second; delay += 110 * time.Millisecond {
+				sampleAt := time.Now().Add(delay)
+				f.ExpectSample(sampleAt.Add(map[bool]time.Duration{false: time.Minute}[isAnnounced]))
+				time.Sleep(delay)
+				require.NotZero(t, feed.SampleFirmPrices(f, []string{"X-USD"})[0], "announced: %t, delay: %s", isAnnounced, delay)
+				require.True(t, !isAnnounced || time.Now().Equal(sampleAt), "an announced sample has waited")
+			}
+		}
+	})
+}
+
 func TestThinBooksDoNotOutvoteACrash(t *testing.T) {
 	for _, thinCount := range []int{2, 3, 4} {
 		t.Run(fmt.Sprint(thinCount, "_thin_books"), func(t *testing.T) {

@@ -65,13 +65,14 @@ func TestCodecRestoresEveryField(t *testing.T) {
 	saved.source.ObservedAt = 0
 	saved.source.AnsweredAt = 0
 	saved.source.SymbolCount = 0
-	saved.source.Latency = 0
+	saved.source.Latency, saved.source.roundTrip = 0, 0
 	saved.source.delay = delay{}
 	saved.source.commonDelay = delay{}
 	saved.source.updateTimestamp = time.Time{}
 	saved.source.repetitionTimestamp = time.Time{}
 	saved.source.delayMeter.agreedWallOffset = 0
 	saved.source.delayMeter.hasAgreed = false
+	saved.source.delayMeter.lead = lead{}
 	saved.quote.delay.cacheAge = 0
 	saved.quote.hasOrderSinceCrash = false
 	// A gap makes these irrelevant, or they are learned again within seconds.

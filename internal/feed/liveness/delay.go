@@ -57,6 +57,16 @@ type delayMeter struct {
 	// agreedWallOffset is the wall clock minus the monotonic clock at the last update on which the clocks agreed, if hasAgreed.
 	agreedWallOffset time.Duration
 	hasAgreed        bool
+	// lead is zero without one, and once it has lasted for minAgreementTime. It is not saved.
+	lead lead
+}
+
+// lead is a time in which timestamps have stepped ahead of a local clock with which they agreed.
+type lead struct {
+	startedAt Instant
+	// previousOffset and previousDisagreedAt are minOffset and disagreedAt before it.
+	previousOffset      time.Duration
+	previousDisagreedAt Instant
 }
 
 // measureDelay requires an observation with a Timestamp.
@@ -72,7 +82,9 @@ func (m *delayMeter) measureDelay(observation *Observation) delay {
 
 	offset := time.Duration(observation.At) - time.Duration(observation.Timestamp.UnixNano())
 	// The vendor may have served a slow poll at its end, which must not make all later responses look late.
-	m.updateMinOffset(observation.At, offset+max(0, observation.Latency-maxSimultaneousAge))
+	servedOffset := offset + max(0, observation.Latency-maxSimultaneousAge)
+	m.trackLead(observation.At, servedOffset, servedOffset-offset+age)
+	m.updateMinOffset(observation.At, servedOffset)
 	measured.lag = offset - m.minOffset - uncertainty
 
 	m.updateAgreement(observation.At, age-offset)
@@ -81,6 +93,22 @@ func (m *delayMeter) measureDelay(observation *Observation) delay {
 	}
 	return measured
 }
+
+// trackLead discards a lead that ends within minAgreementTime. Otherwise all later updates would look late by its size.
+func (m *delayMeter) trackLead(at Instant, offset, age time.Duration) {
+	switch {
+	case !m.hasLead():
+		if m.disagreedAt < m.offsetAt && max(age, offset-m.minOffset) < -maxSimultaneousAge {
+			m.lead = lead{at, m.minOffset, m.disagreedAt}
+		}
+	case offset >= m.lead.previousOffset-maxSimultaneousAge:
+		m.minOffset, m.disagreedAt, m.lead = m.lead.previousOffset, m.lead.previousDisagreedAt, lead{}
+	case at.Sub(m.lead.startedAt) >= minAgreementTime:
+		m.lead = lead{}
+	}
+}
+
+func (m *delayMeter) hasLead() bool { return m.lead.startedAt != 0 }
 
 func (m *delayMeter) isAgreed() bool { return m.offsetAt.Sub(m.disagreedAt) >= minAgreementTime }
 

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -27,6 +28,16 @@ type stepHistory struct {
 	// confirmedSides is Quote.sides without outliers. confirmedMidpoint is that of its last book, or zero.
 	confirmedSides    sideHistory
 	confirmedMidpoint float64
+	// sidesWithSpike adds the book from which the quote has just returned, until a later order. That return may be the outlier.
+	sidesWithSpike sideHistory
+}
+
+// getPossibleSides returns the earlier books that may have been right.
+func (h *stepHistory) getPossibleSides() sideHistory {
+	if h.sidesWithSpike != nil {
+		return h.sidesWithSpike
+	}
+	return h.confirmedSides
 }
 
 // isApartFrom reports whether the nearer sides of the books are over minStepRatio apart.
@@ -76,10 +87,16 @@ func (h *stepHistory) recordUpdate(last *evidence, observation *Observation) (en
 // recordConfirmedSides adds previous, unless observation returns from it to the last confirmed book, or it is over outlierRatio
 // from that book and still awaits its confirmation.
 func (h *stepHistory) recordConfirmedSides(previous *Book, observation *Observation) {
+	if h.sidesWithSpike != nil && (observation.hasNewOrder(previous) || !observation.hasSamePrices(previous)) {
+		h.sidesWithSpike = nil
+	}
 	midpoint, next := previous.getMidpoint(), observation.getMidpoint()
 	if confirmed := h.confirmedMidpoint; confirmed != 0 && !isWithin(midpoint, confirmed, minStepRatio) {
 		isReturn := isWithin(next, confirmed, minStepRatio) ||
 			math.Abs(math.Log(next/confirmed)) < maxReturnShare*math.Abs(math.Log(midpoint/confirmed))
+		if isReturn && isWithin(midpoint, confirmed, outlierRatio) {
+			h.sidesWithSpike = slices.Clip(h.confirmedSides).addSpan(newSpan(previous.Bid, previous.Ask, observation.getEnd()))
+		}
 		if isReturn || h.hasOrigin() && !isWithin(midpoint, confirmed, outlierRatio) && !observation.isApartFrom(previous) {
 			return
 		}

@@ -116,6 +116,7 @@ func (c *Client) SetSymbols(symbols []string) {
 }
 
 // ExpectSample announces when the quotes are next used. Until shortly before, they may be 200 ms behind the socket.
+// A ping precedes that time.
 func (c *Client) ExpectSample(at time.Time) { c.pacer.setSampleTime(at) }
 
 // Run connects and reconnects until ctx ends. It may be called once.
@@ -203,7 +204,8 @@ func (c *Client) setActive(changed *connection, isActive bool) {
 	}
 }
 
-func (c *Client) hasActiveConnection() bool {
+// HasActiveConnection reports whether any connection delivers quotes.
+func (c *Client) HasActiveConnection() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return len(c.activeConnections) > 0

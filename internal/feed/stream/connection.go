@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/pico-markets/oracle/internal/support/ctxtime"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
@@ -207,7 +206,7 @@ func (c *connection) sendPings() error {
 		}
 
 		c.handleConfirmation(sentAt, followsRequests)
-		if !ctxtime.Sleep(c.ctx, time.Until(sentAt.Add(pingInterval))) {
+		if !c.client.pacer.waitForNextPing(c.ctx, sentAt) {
 			return nil
 		}
 	}

@@ -58,7 +58,7 @@ func (c *connection) inheritMarkets(previous *connection) {
 // The heartbeat is the oldest of the active connections, so next waits until it would expire none of their quotes.
 func replaceConnection(previous, next *connection) error {
 	var lag lagCheck
-	for next.client.hasActiveConnection() && time.Since(next.openedAt) < maxHandoverTime && !next.canReplace(previous, &lag) {
+	for next.client.HasActiveConnection() && time.Since(next.openedAt) < maxHandoverTime && !next.canReplace(previous, &lag) {
 		if !ctxtime.Sleep(next.ctx, handoverCheckInterval) {
 			break
 		}

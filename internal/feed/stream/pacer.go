@@ -25,23 +25,35 @@ const (
 	// promptReadInterval also applies for catchUpTime after a dial, and after a timer that was over catchUpTime
 	// late, which shows a pause of the process. Handshakes and the first pong then wait for no batch.
 	catchUpTime = 500 * time.Millisecond
+	// pingLead separates a ping from the sample. The heartbeat of a stream without recent messages is then timely for package feed.
+	pingLead = 600 * time.Millisecond
+	// A ping at most pingTolerance earlier stands in for that one.
+	pingTolerance = 100 * time.Millisecond
+	// minPingInterval stays within Binance's limit of 5 messages a second.
+	minPingInterval = 300 * time.Millisecond
 	// lowWaterBytes in a socket wake its reader before the timer.
 	lowWaterBytes = 512 << 10
 )
 
-// pacer decides when a client's sockets are read.
+// pacer decides when a client's sockets are read and pinged.
 type pacer struct {
 	mutex sync.Mutex
 	// sampleAt is zero until a sample is announced.
 	sampleAt time.Time
 	// waiting holds the sockets whose reader has a deadline.
 	waiting map[*pacedConn]bool
+	// sampleChanged is closed by the next change of sampleAt, or is nil.
+	sampleChanged chan struct{}
 }
 
 // setSampleTime also moves the deadlines of the waiting readers.
 func (p *pacer) setSampleTime(at time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.sampleChanged != nil && !at.Equal(p.sampleAt) {
+		close(p.sampleChanged)
+		p.sampleChanged = nil
+	}
 	p.sampleAt = at
 	for socket := range p.waiting {
 		_ = p.setDeadline(socket)
@@ -73,6 +85,36 @@ func findNextRead(now, sampleAt, promptUntil time.Time) time.Time {
 		interval = overdueReadInterval
 	}
 	return now.Add(interval - time.Duration(now.UnixNano())%interval)
+}
+
+// waitForNextPing follows the answer to the ping of sentAt, and reports whether ctx is still active.
+func (p *pacer) waitForNextPing(ctx context.Context, sentAt time.Time) bool {
+	for {
+		p.mutex.Lock()
+		if p.sampleChanged == nil {
+			p.sampleChanged = make(chan struct{})
+		}
+		delay, sampleChanged := time.Until(findNextPing(sentAt, p.sampleAt)), p.sampleChanged
+		p.mutex.Unlock()
+		if delay <= 0 {
+			return ctx.Err() == nil
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(delay):
+			return true
+		case <-sampleChanged:
+		}
+	}
+}
+
+// findNextPing shortens the interval after the ping of sentAt, so that a later one is pingLead before sampleAt.
+func findNextPing(sentAt, sampleAt time.Time) time.Time {
+	if remainder := sampleAt.Sub(sentAt.Add(pingLead)) % pingInterval; remainder > pingTolerance {
+		return sentAt.Add(max(minPingInterval, remainder))
+	}
+	return sentAt.Add(pingInterval)
 }
 
 func (p *pacer) dial(ctx context.Context, network, address string) (net.Conn, error) {

@@ -34,6 +34,30 @@ func (r *deadlineRecorder) takeReadCount() (count int, lastReadAt time.Time) {
 	return count, lastReadAt
 }
 
+func TestPingPrecedesEachAnnouncedSample(t *testing.T) {
+	for _, period := range []time.Duration{100, 250, 500, 1000, 1500, 2300, 30_000} {
+		synctest.Test(t, func(t *testing.T) {
+			pings, pingTimes := &pacer{}, make(chan time.Time, 1000)
+			go func() {
+				for sentAt := time.Now(); pings.waitForNextPing(t.Context(), sentAt); pingTimes <- sentAt {
+					sentAt = time.Now()
+				}
+			}()
+			lastPingAt := time.Now()
+			for range 10 {
+				pings.setSampleTime(time.Now().Add(period * time.Millisecond))
+				time.Sleep(period * time.Millisecond)
+				for synctest.Wait(); len(pingTimes) > 0; {
+					sentAt := <-pingTimes
+					require.WithinRange(t, sentAt, lastPingAt.Add(minPingInterval), lastPingAt.Add(pingInterval))
+					lastPingAt = sentAt
+				}
+				require.LessOrEqual(t, time.Since(lastPingAt), pingLead+pingTolerance, "period of %d ms", period)
+			}
+		})
+	}
+}
+
 func TestReadsAreBatchedExceptBeforeASample(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		local, remote := net.Pipe()
