@@ -47,14 +47,9 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SO272](bugs/SO272-return-after-a-step-unprices-quiet-books.md) | a wide book that returns after a step unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks` (`internal/feed`) |
 | [SO274](bugs/SO274-flicker-near-the-price-unprices-quiet-books.md) | a flicker near the price unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerNearThePriceUnpricesQuietBooks` (`internal/feed`) |
 | [SO280](bugs/SO280-fewer-firm-reports.md) | Fewer reports are firm than under the vote | open. One validator has 83% firm reports instead of 87% with three healthy vendors, and 96.7% instead of 97.9% with five. | `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`), with expected failures |
-| [SO281](bugs/SO281-same-dispersed-vendors.md) | Dispersed venues gave a firm price 62 bps off | partly fixed. With three shared vendors, bounds still missed by up to 63 bps in 24,000 simulated results, of which none was a wrong firm price. | `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestTwoOfThreeVendorsShowADispersion` (`internal/feed`) |
 | [SO283](bugs/SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`) |
 | [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`) |
-| [SO607](bugs/SO607-outlier-erases-a-crash.md) | One outlier erased a crash that the validators had already seen | partly fixed. An outlier that returns to the old price after one right book still hides that move, in 1 of 93,154 random reports. | `TestOutlierErasesNoEarlierMoveOfItsVendor`, `TestFrequentOutliersBesideFrozenVendorsHideNoMove`, and the expected failure `TestKnownOutlierThatUndoesAMoveHidesIt` (`internal/feed`) |
-| [SO931](bugs/SO931-two-wrong-vendors-look-dispersed.md) | Two of three vendors that are wrong in different pairs remove all firm prices | open. The bounds are right, and 2% apart. | The expected failure `TestKnownTwoVendorsThatAreWrongInDifferentPairsShowADispersion` (`internal/feed`) |
-| [SC930](bugs/SC930-future-timestamp-makes-a-stream-late.md) | One timestamp from the future makes a timely stream late | open. The stream supports only bounds, for 40 minutes after an error of 2 s. | The expected failure `TestKnownFutureTimestampMakesAStreamLate` (`internal/feed`) |
-| [SC932](bugs/SC932-distant-stream-is-late.md) | A timely stream without timestamps is late if its round trip exceeds 400 ms | open. Depending on the phase of its pings, it supports only bounds. | The expected failure `TestKnownDistantStreamWithoutTimestampsIsLate` (`internal/feed`) |
-| [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | partly fixed. Slow polls and stalled streams now give bounds. A sample that falls back to an earlier poll of a fast source, or follows a stall of up to 1.4 s, still misses the start of a fall. | `TestBoundsOfSlowPollsContainTheStartOfAFall`, `TestBoundsOfABusyHostContainTheStartOfAFall`, and the expected failures `TestKnownEarlySampleMissesTheStartOfAFall` and `TestKnownShortStallMissesTheStartOfAFall` (`internal/feed`) |
+| [SC930](bugs/SC930-future-timestamp-makes-a-stream-late.md) | One timestamp from the future makes a timely stream late | partly fixed. Timestamps that stay ahead for 30 s, or that step ahead while the local clock is over 1 s off, still make their source late. | `TestFutureTimestampsMakeNoLaterObservationLate`, and the expected failure `TestKnownFutureTimestampsOfAMinuteMakeAStreamLate` (`internal/feed`) |
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | partly fixed. A reachable gateway or non-member now prevents it. Without one, an unreviewed proof says that no rule keeps both Agreement and Deadline | `TestGatewayKeepsOldDisksWithSlowClocksFromSigningARoundAgain` (`internal/protocol/replica`), and the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | partly fixed. It remains at the first start after an upgrade from 0.3.0, and probably after several lost logs within 34 s. Those have no expected failure | `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`) |
@@ -118,6 +113,11 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [SC932](bugs/SC932-distant-stream-is-late.md) | A timely stream without timestamps is late if its round trip exceeds 400 ms | fixed | `TestDistantStreamWithoutTimestampsIsTimely` (`internal/feed`) |
+| [SO931](bugs/SO931-two-wrong-vendors-look-dispersed.md) | Two of three vendors that are wrong in different pairs remove all firm prices | fixed | `TestTwoVendorsThatStayWrongInDifferentPairsShowNoDispersion` (`internal/feed`) |
+| [SO281](bugs/SO281-same-dispersed-vendors.md) | Dispersed venues gave a firm price 62 bps off | fixed | `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestTwoOfThreeVendorsShowADispersion`, `TestBoundsReachTheMarketFromTheEdgeOfADispersion` (`internal/feed`) |
+| [SO607](bugs/SO607-outlier-erases-a-crash.md) | One outlier erased a crash that the validators had already seen | fixed | `TestOutlierErasesNoEarlierMoveOfItsVendor`, `TestFrequentOutliersBesideFrozenVendorsHideNoMove`, `TestOutlierThatUndoesAMoveDoesNotHideIt` (`internal/feed`) |
+| [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | fixed | `TestBoundsOfSlowPollsContainTheStartOfAFall`, `TestBoundsOfABusyHostContainTheStartOfAFall`, `TestEarlySampleContainsTheStartOfAFall`, `TestBoundsOfAShortStallContainTheStartOfAFall` (`internal/feed`) |
 | [CO910](bugs/CO910-dropped-change-is-scheduled-unseen.md) | A dropped change could be scheduled again without a wait for its handover | fixed | `TestHandoverIsAwaitedAfterApprovalsOfADroppedChange` (`internal/protocol/signing`) |
 | [ST911](bugs/ST911-large-transcripts-are-never-repaired.md) | No peer supplied a large transcript for a repair | fixed | `TestRepairGetsATranscriptThatExceedsItsShareOfThePeriod` (`internal/protocol/blocksync`) |
 | [CL943](bugs/CL943-price-history-joins-two-branches.md) | `GetPriceHistory` joined the pages from before and after a truncation | fixed | `TestPriceHistoryHasNoDroppedRoundAfterATruncationBetweenItsPages` (`client`) |

@@ -9,7 +9,7 @@ Models wrote and tested all of it.
 |---|---|
 | KN1 | A quorum on old disks with slow clocks signs a round again, if no node with a later round is reachable. A fix within the clock skew exists, and loses about 32 rounds of 1 s per power loss. The proof that nothing cheaper works has no review |
 | KN7 | Without any fault, about 1 in 100,000 certified prices of thin polled pairs is 50 to 91 bps off. Three of them followed a jump after the last poll, and the others are not traced. The lab passes such runs |
-| SC1, SO281, SO607 | A stall of all streams for up to 1.4 s, three shared vendors in a dispersed crash, and one outlier at the only live vendor. [A patch](variants/cover-the-last-spike.patch) fixes the last, but fails a test's limit on abstentions |
+| SC1, SO281, SO607 | A stall of all streams for up to 1.4 s, three shared vendors in a dispersed crash, and one outlier at the only live vendor. They were fixed later |
 | KE6, SO211 | Wrong prices that were not attempted |
 | SC6, CO313, KN24, KN10 | Rarer halts after lost disks, the round that a needed member's restart interrupts, and a fork that is reported as a truncation |
 | CO832, CO840, KP15 | 16,384 pairs at 1 s, a period of 100 ms, and an attack at 250 ms all give late or skipped rounds |

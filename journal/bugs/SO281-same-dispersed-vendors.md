@@ -1,8 +1,8 @@
 # SO281: five dispersed venues on one side of the market gave a firm price
 
-- **State:** partly fixed. With three shared vendors, bounds still missed by up to 63 bps in 24,000 simulated results, of which none was a wrong firm price. [SO931](SO931-two-wrong-vendors-look-dispersed.md) has those seeds, which also gave 3 wrongful liquidations. That miss is not traced, and has no expected failure.
+- **State:** fixed
 - **Found by:** the evaluation of interval fusion
-- **Test:** `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestFastClockHidesNoDispersion`, `TestTwoOfThreeVendorsShowADispersion`, `TestAgreeingBooksAtAPegStayFirmBesideDispersedPairs`, `TestNetworkAccuracy`
+- **Test:** `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestTwoOfThreeVendorsShowADispersion`, `TestBoundsReachTheMarketFromTheEdgeOfADispersion` (`internal/feed`)
 
 All members streamed the same five of ten dispersed venues (`-first-seed 770001`). In one result of 4,000, the books were at -21 to -12, -60 to 30,
 -136 to -72, -149 to -63 and -197 to -11 bps from the true price. The bounds covered their midpoints, 93 bps apart, and the price was 62 bps off.
@@ -42,3 +42,12 @@ Wrong firm prices / wrongful liquidations in 24,000 results of 120 members that 
 
 **Changed tests.** `TestAgreeingBooksStayFirmBesideDispersedPairs` had this bug's input, and now has it at a peg. The second case of `TestWideBooksThatOverlapOnOneSideOfADispersedMarketGiveWideBounds`
 allows 205 bps instead of 160, and requires that they contain the true price, which it did not before.
+
+## Venues at the edge of the range
+
+With three shared vendors, bounds still missed by up to 63 bps in 24,000 results, with 3 wrongful liquidations (seeds 998301 to 998380, 3 rounds each).
+In the traced misses, the three books were mostly 50 to 250 bps to one side of the market. The least width of 2% was a constant, and smaller than the dispersion of 3%.
+
+The other pairs show how far the venues are apart. Each bound now reaches half of that range, from the highest bid and from the lowest ask. The range is the third largest of any pair, and at most 4%.
+
+**Changed tests.** Four tests with venues 3% apart allow bounds 315 bps apart instead of 205 or 250, and one with 2% allows 210 instead of 205. All still require the true price.

@@ -1,8 +1,8 @@
 # SO607: one outlier erased a crash that the validators had already seen
 
-- **State:** partly fixed. An outlier that returns to the old price after one right book still hides that move, in 1 of 93,154 random reports.
+- **State:** fixed
 - **Found by:** an independent tester (a model), on the real programs
-- **Test:** `TestOutlierErasesNoEarlierMoveOfItsVendor`, `TestFrequentOutliersBesideFrozenVendorsHideNoMove`, and the expected failure `TestKnownOutlierThatUndoesAMoveHidesIt` (`internal/feed`)
+- **Test:** `TestOutlierErasesNoEarlierMoveOfItsVendor`, `TestFrequentOutliersBesideFrozenVendorsHideNoMove`, `TestOutlierThatUndoesAMoveDoesNotHideIt` (`internal/feed`)
 
 Two vendors froze, and the third showed a fall of 20% and then an outlier. 314.31 was firm for 251.16.
 
@@ -18,7 +18,7 @@ The rules already distrusted such a date for the present book, and now do so for
 
 Firm / bounded shares in percent, for 120 members that share three vendors, at real update rates (seeds 997001 to 997003, [the measurement](../variants/rule-costs.patch)):
 
-| Scenario | Before | After | With [the last spike](../variants/cover-the-last-spike.patch) |
+| Scenario | Before | After | With the last spike |
 |---|---|---|---|
 | A crash | 85.9 / 99.8 | The same | The same |
 | One vendor 3% wrong | 63.1 / 99.3 | The same | The same |
@@ -27,10 +27,18 @@ Firm / bounded shares in percent, for 120 members that share three vendors, at r
 | 5% outliers by 1.02 | Not run | 78.4 / 99.7 | 77.4 / 99.7 |
 | Noise of 1 to 3% in every quote | 19.6 / 79.2 | 19.6 / 74.1 | 19.6 / 73.5 |
 
-**What stays open.** On 12,000 new seeds (from 20000), 1 of 93,154 reports missed the market, and it was firm: the right vendor showed a fall of 3% in one book, and then an outlier of 3% upward. The code before this fix has it too.
+## The last spike
+
+On 12,000 new seeds (from 20000), 1 of 93,154 reports missed the market, and it was firm: the right vendor showed a fall of 3% in one book, and then an outlier of 3% upward. The code before this fix has it too.
 A single outlier beside quiet books is the same input.
 
 | Option | Result |
 |---|---|
 | Cover every spike of up to 4% until the quiet books' next orders | Fixes that seed. 71.7% are firm beside outliers by 1.02, and two tests of firm prices fail |
-| [Cover a spike of up to a factor of 3 until its vendor's next order](../variants/cover-the-last-spike.patch) | Fixes that seed, at the costs above. `TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced` then has 18 abstentions beside 50% outliers, and allows 5. Its model of a safe price has this bug, and must be replaced first |
+| **Cover a spike of up to a factor of 3 until its vendor's next order** | Fixes that seed, at the costs above |
+
+The second option was chosen, because the vendor's next order ends its cost, and a wrong firm price outweighs a point of firm ones.
+
+**Changed tests.** The model of a safe price in `TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced` had this bug: it trusted quiet books after a vendor's return from a jump. It now requires their orders until that vendor's next one.
+Beside 50% outliers, that explains all 18 abstentions at narrow spreads, and the limit of 5 stays. The bounds of the expected failures in that case rose with the cost:
+from 678 to 693 of 1,600 reports at narrow spreads, and from 775 to 831 at real ones. The shares without a safe price rose from 41.9% to 43.3%, and from 47.6% to 51.7%.
