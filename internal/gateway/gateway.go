@@ -47,17 +47,20 @@ type Options struct {
 
 	// startTimeOffset lets a test whose clock stops at the newest round date the start earlier.
 	startTimeOffset time.Duration
+	// getUptime replaces the monotonic clock in a test, whose Now has no monotonic reading.
+	getUptime func() time.Duration
 }
 
 type gateway struct {
-	genesis   *chain.Genesis
-	root      *historysync.Root
-	syncer    *historysync.Syncer
-	store     *store.Store
-	now       func() time.Time
-	startTime time.Time
-	logger    *slog.Logger
-	metrics   *metrics
+	genesis *chain.Genesis
+	root    *historysync.Root
+	syncer  *historysync.Syncer
+	store   *store.Store
+	now     func() time.Time
+	// getStartTime dates the start by the present wall clock and the monotonic clock, so it follows a correction of the former.
+	getStartTime func() time.Time
+	logger       *slog.Logger
+	metrics      *metrics
 
 	upstreams []*upstream
 	// historyChanged wakes fillTranscripts, and hasNewHistory makes it search all rounds again.
@@ -99,7 +102,14 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	g.startTime = g.now().Add(options.startTimeOffset)
+	startTime := g.now().Add(options.startTimeOffset)
+	g.getStartTime = func() time.Time {
+		now := g.now()
+		if options.getUptime != nil {
+			return now.Add(-options.getUptime())
+		}
+		return now.Add(-now.Sub(startTime))
+	}
 	httpClient := newHTTPClient(options.Dial)
 	defer httpClient.CloseIdleConnections()
 	if err := g.createUpstreams(h.Config.Gateway.Upstreams, httpClient); err != nil {

@@ -24,7 +24,6 @@ const (
 // lost or old disk: once the store holds the newest round of every upstream that answers. It is stale until one of these
 // upstreams has itself recovered, and until computeFirstFreshRound, because the upstreams that answer may all lag.
 func (g *gateway) recoverFromUpstreams(ctx context.Context) {
-	scheduledRound := g.genesis.RoundAt(g.startTime.UnixMilli())
 	for startedAt := time.Now(); ctx.Err() == nil; {
 		changed, pollInterval := g.store.Changed(), statusPollInterval
 		if g.canServeLatest.Load() {
@@ -40,7 +39,7 @@ func (g *gateway) recoverFromUpstreams(ctx context.Context) {
 		reports = slices.DeleteFunc(reports, func(report *statusReport) bool {
 			return report.State == api.StateSyncing || report.LatestRound > latestRound
 		})
-		if latestRound >= scheduledRound && len(reports) > 0 {
+		if latestRound >= g.genesis.RoundAt(g.getStartTime().UnixMilli()) && len(reports) > 0 {
 			// One upstream's claim about the clocks must not delay what another allows.
 			for _, report := range reports {
 				g.lowerFirstFreshRound(g.computeFirstFreshRound(report.ownOffsetMs))
@@ -67,7 +66,7 @@ func (g *gateway) recoverFromUpstreams(ctx context.Context) {
 // computeFirstFreshRound returns the first round that is due after the start, by this gateway's clock and by that of the members,
 // which is ownOffsetMs earlier. No round beyond twice the skew can have been published before the start.
 func (g *gateway) computeFirstFreshRound(ownOffsetMs int64) uint64 {
-	return g.genesis.RoundAt(g.startTime.UnixMilli() + min(g.genesis.PeriodMs+max(0, -ownOffsetMs), 2*g.genesis.MaxClockSkewMs))
+	return g.genesis.RoundAt(g.getStartTime().UnixMilli() + min(g.genesis.PeriodMs+max(0, -ownOffsetMs), 2*g.genesis.MaxClockSkewMs))
 }
 
 func (g *gateway) lowerFirstFreshRound(round uint64) {

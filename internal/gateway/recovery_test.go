@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,6 +52,25 @@ func TestStartedGatewayIsFreshFromTheNextRound(t *testing.T) {
 		gateway.waitForTip()
 		gateway.stop()
 	}
+}
+
+func TestGatewayThatStartsWithAFastClockIsFreshAfterTheCorrection(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(4)
+	upstream := network.StartNode(t, apitest.NodeOptions{})
+	gateway := newRecoveringGateway(t, network, upstream.URL)
+	var clockError atomic.Int64
+	clockError.Store(int64(time.Hour))
+	startTime := network.Now()
+	gateway.options.Now = func() time.Time { return network.Now().Add(time.Duration(clockError.Load())) }
+	gateway.options.getUptime = func() time.Duration { return network.Now().Sub(startTime) }
+	gateway.start().requireStaleRound(4)
+
+	clockError.Store(0)
+	gateway.waitForResponse("/v1/status", http.StatusOK, "stale until round 5 shows")
+	network.AddRounds(1)
+	upstream.Sync(t)
+	gateway.waitForTip()
 }
 
 func TestCaughtUpGatewayNamesTheRoundThatItWaitsFor(t *testing.T) {

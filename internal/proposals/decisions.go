@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
@@ -37,6 +39,24 @@ type RejectionError struct{ error }
 
 func newRejection(format string, arguments ...any) error {
 	return RejectionError{fmt.Errorf(format, arguments...)}
+}
+
+// getRevocationFile returns the path of a copy of the revoked decisions. Unlike DecisionFile, it is part of a backup.
+func (o *Options) getRevocationFile() string {
+	return filepath.Join(filepath.Dir(o.DecisionFile), "revocations.json")
+}
+
+func listRevocations(decisions []decision) []decision {
+	return slices.DeleteFunc(slices.Clone(decisions), func(d decision) bool { return !d.IsRevoked || d.Entry.IsApproved })
+}
+
+// restoreDecisions returns the operator's decisions, or only the revocations if DecisionFile is lost.
+func restoreDecisions(options *Options, networkID chain.Hash) ([]decision, error) {
+	if _, err := os.Stat(options.DecisionFile); errors.Is(err, fs.ErrNotExist) {
+		revocations, err := readDecisions(options.getRevocationFile(), networkID)
+		return listRevocations(revocations), err
+	}
+	return readDecisions(options.DecisionFile, networkID)
 }
 
 // readDecisions returns prepared decisions, and none if the file does not exist.
@@ -216,6 +236,11 @@ func (s *Service) Revoke(hash chain.Hash) (documentHash chain.Hash, isKnown bool
 
 // replaceDecisions puts decisions into effect only once they are durable.
 func (s *Service) replaceDecisions(decisions []decision) error {
+	if revocations := listRevocations(decisions); len(revocations)+len(listRevocations(s.decisions)) > 0 {
+		if err := jsonfile.Write(s.options.getRevocationFile(), decisionsFile{decisionsFormatVersion, revocations}, 0o600); err != nil {
+			return err
+		}
+	}
 	if err := s.options.WriteFile(s.options.DecisionFile, decisionsFile{decisionsFormatVersion, decisions}, 0o600); err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func Open(options Options) (*Service, error) {
 	}
 	s := &Service{options: options, networkID: options.Genesis.NetworkID(), announcements: map[chain.MemberKey][]*Entry{}}
 	var err error
-	if s.decisions, err = readDecisions(options.DecisionFile, s.networkID); err != nil {
+	if s.decisions, err = restoreDecisions(&options, s.networkID); err != nil {
 		return nil, err
 	}
 	s.decisions = slices.DeleteFunc(s.decisions, func(d decision) bool {

@@ -122,6 +122,28 @@ func TestReplayedListingDoesNothing(t *testing.T) {
 	}
 }
 
+func TestRevocationOfAListingOutlastsTheDecisionFile(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	listing, node := n.newListing("SOL-USD"), n.nodes[0]
+	id := listing.Change.ComputeID()
+	restoreBackup := func() {
+		require.NoError(t, os.Remove(node.options.DecisionFile))
+		n.startNode(node, node.options)
+	}
+	n.announceAsFaulty(listing)
+	_, _, err := node.Revoke(id)
+	require.NoError(t, err)
+	restoreBackup()
+	n.exchangeAnnouncements()
+	require.False(t, node.findDecision(id).Entry.IsApproved)
+
+	// An approval ends the revocation, and is not restored.
+	n.approve(listing, n.nodes[:1])
+	restoreBackup()
+	require.Empty(t, node.decisions)
+}
+
 func TestOnlyPricedListingsOfAConfiguredKeyAreApprovedAutomatically(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)

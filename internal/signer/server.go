@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -25,8 +26,6 @@ const (
 	maxNodeBytes = 261
 	// horizonMargin, and four times max_clock_skew, exceed a node's own horizon on any clock within the allowed skew.
 	horizonMargin = time.Minute
-	// maxSequenceLead keeps a faulty node from signing an address that no later record can replace.
-	maxSequenceLead = 24 * time.Hour
 )
 
 var errUnknownSession = errors.New("another node has taken over, or the signer has restarted")
@@ -50,6 +49,8 @@ type Server struct {
 	ledger    *ledger
 	log       nodeLog
 	transfer  logTransfer
+	// addressMutex guards the file sequenceFileName.
+	addressMutex sync.Mutex
 	// failures receives the first error of the disk.
 	failures       chan error
 	refusalWarning rate.Sometimes
@@ -177,8 +178,8 @@ func (s *Server) handleSign(e *exchange) ([]byte, error) {
 	switch record, isAddress := parseAddress(message, s.options.Key.PublicKey()); {
 	case isTLSHandshake(message):
 	case isAddress:
-		if limit := uint64(s.options.Now().Add(maxSequenceLead).UnixMilli()); record.Sequence > limit {
-			return nil, fmt.Errorf("the address record has sequence %d, and the signer's clock allows up to %d", record.Sequence, limit)
+		if err := s.admitAddress(record.Sequence); err != nil {
+			return nil, err
 		}
 	default:
 		if err := s.admitStatement(message, false); err != nil {

@@ -83,6 +83,24 @@ func TestSignerRefusesOtherMessages(t *testing.T) {
 	require.Empty(t, f.server.failures, "no request stops the signer")
 }
 
+func TestAddressFromAFastClockIsReplacedAfterTheCorrection(t *testing.T) {
+	f := newFixture(t)
+	signAddress := func(sequence uint64) error {
+		record := chain.AddressRecord{PublicKey: memberKey.PublicKey(), Sequence: sequence, Address: "host:1"}
+		_, _, err := f.takeOver().post(pathSign, record.Message())
+		return err
+	}
+	const clockError = 2 * maxSequenceLead
+	f.restart(func() { f.now = f.now.Add(clockError) })
+	sequence := uint64(f.now.UnixMilli())
+	require.NoError(t, signAddress(sequence))
+
+	f.restart(func() { f.now = f.now.Add(-clockError) })
+	require.ErrorContains(t, signAddress(sequence+2), "clock allows")
+	require.NoError(t, signAddress(sequence+1))
+	require.NoError(t, signAddress(sequence+2))
+}
+
 func TestConflictIsRefusedAfterALogResetAndAfterARestart(t *testing.T) {
 	f := newFixture(t)
 	session := f.takeOver()
