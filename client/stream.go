@@ -120,6 +120,10 @@ func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 			snapshots, err = failover.RunWithTimeout(s.ctx, c.options.RequestTimeout, verifyRounds)
 		}
 	}
+	if errors.Is(err, context.DeadlineExceeded) && s.ctx.Err() == nil && c.trust.IsStale(c.trust.GetCheckpoint()) {
+		// The handovers since the checkpoint can take longer than one timeout, which only a read of the latest round extends.
+		c.rootRefreshes.StartIfDue(c.tasks, c.now(), 0, c.refreshRoot)
+	}
 	if err != nil {
 		return err
 	}

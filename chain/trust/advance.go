@@ -150,10 +150,8 @@ func (v *Verifier) followHandovers(
 		if err := v.VerifyCertificate(ctx, source, header); err != nil {
 			return err
 		}
-		committee, err := v.LoadCommittee(ctx, source, header.CommitteeHash)
-		if err == nil {
-			totalWeights = append(totalWeights, committee.TotalWeight())
-		}
+		totalWeight, err := v.loadTotalWeight(ctx, source, header.CommitteeHash)
+		totalWeights = append(totalWeights, totalWeight)
 		return err
 	}
 	var page []chain.CertifiedHeader

@@ -68,6 +68,8 @@ type Verifier struct {
 	truncations atomic.Pointer[TruncationLog]
 
 	committees *lru.Cache[chain.Hash, *chain.Committee]
+	// totalWeights outlasts committees, so that an attempt after a timeout loads no committee of a verified handover again.
+	totalWeights *lru.Cache[chain.Hash, uint64]
 	// certificates holds valid certificates by the hash of their header.
 	certificates *lru.Cache[chain.Hash, chain.Certificate]
 	// certificateMutexes let concurrent callers share one pairing check of a header. The first byte of its hash selects one.
@@ -100,6 +102,7 @@ func NewVerifier(options Options) *Verifier {
 	v := &Verifier{options: options}
 	// These fail only for a size below 1.
 	v.committees, _ = lru.New[chain.Hash, *chain.Committee](cachedCommitteeCount)
+	v.totalWeights, _ = lru.New[chain.Hash, uint64](cachedHeaderCount)
 	v.certificates, _ = lru.New[chain.Hash, chain.Certificate](cachedHeaderCount)
 	v.ancestors, _ = lru.New[ancestorKey, struct{}](cachedHeaderCount)
 	v.format1Headers, _ = lru.New[uint64, chain.CertifiedHeader](cachedHeaderCount)
@@ -276,6 +279,18 @@ func (v *Verifier) LoadCommittee(ctx context.Context, source Source, hash chain.
 	}
 	v.AddCommittee(committee)
 	return committee, nil
+}
+
+func (v *Verifier) loadTotalWeight(ctx context.Context, source Source, committeeHash chain.Hash) (uint64, error) {
+	if totalWeight, isCached := v.totalWeights.Get(committeeHash); isCached {
+		return totalWeight, nil
+	}
+	committee, err := v.LoadCommittee(ctx, source, committeeHash)
+	if err != nil {
+		return 0, err
+	}
+	v.totalWeights.Add(committeeHash, committee.TotalWeight())
+	return committee.TotalWeight(), nil
 }
 
 // VerifyCertificate checks the certificate of header, or of the restart whose base it is, under the committee that header names.
