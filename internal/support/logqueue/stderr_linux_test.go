@@ -2,7 +2,6 @@ package logqueue_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pico-markets/oracle/internal/support/logqueue"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const (
@@ -28,8 +26,6 @@ func TestMain(m *testing.M) {
 	switch mode := os.Getenv(childVariable); mode {
 	case "":
 		os.Exit(m.Run())
-	case "no output":
-		logqueue.NewWriter(os.Stderr)
 	case "large panic":
 		logqueue.NewWriter(os.Stderr)
 		panic(strings.Repeat("x", largeOutputBytes))
@@ -81,21 +77,24 @@ func TestLogStillWaitsForASlowReaderOfTheStandardError(t *testing.T) {
 	}
 }
 
-func TestKnownSocketOfTheParentProcessStaysNonBlocking(t *testing.T) {
+func TestSocketOfTheParentProcessStaysBlockingAndGetsThePanic(t *testing.T) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	require.NoError(t, err)
 	reader, writer := os.NewFile(uintptr(ends[0]), "reader"), os.NewFile(uintptr(ends[1]), "writer")
 	defer reader.Close()
 	defer writer.Close()
-	child := exec.CommandContext(t.Context(), os.Args[0])
-	child.Env, child.Stderr = append(os.Environ(), childVariable+"=no output"), writer
-	require.NoError(t, child.Run())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	child := exec.CommandContext(ctx, os.Args[0])
+	child.Env, child.Stderr = append(os.Environ(), childVariable+"=large panic"), writer
+	require.Error(t, child.Run())
+	require.Equal(t, panicExitCode, child.ProcessState.ExitCode())
 
 	flags, err := unix.FcntlInt(uintptr(ends[1]), unix.F_GETFL, 0)
 	require.NoError(t, err)
-	var violation error
-	if flags&unix.O_NONBLOCK != 0 {
-		violation = errors.New("the parent's socket has O_NONBLOCK after the exit of the child")
-	}
-	knownbug.ExpectFailure(t, "OP941", violation)
+	require.Zero(t, flags&unix.O_NONBLOCK)
+	require.NoError(t, writer.Close())
+	output, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Regexp(t, "^panic: xxx", string(output[:min(len(output), 100)]))
 }
