@@ -1,8 +1,8 @@
 # DA600: the dashboard showed an outdated open candle in a halt, and has smaller faults (DA602 to DA606)
 
-- **State:** partly fixed. DA603, DA604 and two parts of DA606 remain
+- **State:** fixed
 - **Found by:** an independent tester (a model), in a browser, on 0.3.0
-- **Test:** `sdk/typescript/test/dashboard/missing-data.test.ts`, with expected failures for DA603, DA604 and DA606
+- **Test:** `sdk/typescript/test/dashboard/missing-data.test.ts`
 
 | ID | Symptom |
 |---|---|
@@ -17,7 +17,8 @@
 
 - DA600: the node's clock now also ends a refresh interval. The page requests candles only if a round has arrived since the last request.
 - DA602: the alert named only `missing_members`, and now also names the other members that the round did not count. The tester's network was not rebuilt, so it is not known why that list was empty there.
+- DA603: the chart knew only published rounds. It now takes each gap from the next round's `previous_round` and `incarnation`, shades it, and labels it if it is at least 14 pixels wide. Its axis starts with a leading gap.
+- DA604: the page ignored the committee's `former_pairs`. A search now finds them, and they say "Removed".
 - DA605: the cell says "No base".
-- DA606: a column of the hidden line chart has a width of at least 0.
-
-**Open.** DA603, DA604 and the round field of DA606 have expected failures. The label of a gap in the middle of a chart, and the alert that covers the controls, have no test.
+- DA606: a column of the hidden line chart has a width of at least 0. The round field is cleared on each return to the latest round.
+  While the pointer is on the prices, an alert takes its height from the tiles. A `ResizeObserver` failed at that, because the browser had already seen the rows leave the pointer.

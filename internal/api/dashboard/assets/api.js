@@ -31,14 +31,15 @@ import { formatInteger } from "./format.js";
  * @typedef {{id: string, state: string, expiry_round: number, edits: string[], edit_count: number, note?: string}} ProposedChange
  * @typedef {ProposedChange & {proposers: string[], approvers: string[], approving_weight: number}} Proposal
  * @typedef {{total_weight: number, quorum_weight: number, proposals: Proposal[], proposal_count: number}} ProposalList
- * @typedef {{members: {name: string, public_key: string, weight: number}[], pairs: string[]}} Committee
+ * @typedef {{members: {name: string, public_key: string, weight: number}[], pairs: string[], former_pairs?: {pair: string}[]}} Committee
  * @typedef {Round & {committee: Committee, reveals: Reveals | undefined, byteCount: number}} Snapshot
  * @typedef {{incarnation: number, previous_round: number, timestamp_ms: number}} Restart The first header after one.
- * @typedef {Pick<Round, "round" | "timestampMs" | "committeeHash" | "counted"> & {result: Result}} Point
+ * @typedef {Pick<Round, "round" | "previousRound" | "lastUnknownRound" | "timestampMs" | "committeeHash" | "counted"> & {result: Result}} Point
  * @typedef {{no_price?: number, not_listed?: number, skipped?: number, unknown?: boolean}} Gaps
  * @typedef {Partial<Record<"open" | "high" | "low" | "close", {price: string, round: number}>>} CandlePrices
  * @typedef {CandlePrices & {start_ms: number, priced_count: number, gaps?: Gaps, complete: boolean}} Candle
- * @typedef {{round: number, timestamp_ms: number, committee_hash: string, counted: string, prices: [Result & {status: string}]}} JsonRound
+ * @typedef {{round: number, previous_round: number, incarnation?: number, timestamp_ms: number}} JsonHeader
+ * @typedef {JsonHeader & {committee_hash: string, counted: string, prices: [Result & {status: string}]}} JsonRound
  */
 
 const TIMEOUT_MS = 5000;
@@ -190,8 +191,10 @@ export async function fetchPoints(pair, from, to, signal) {
   const { rounds } = /** @type {{rounds: JsonRound[]}} */ (await fetchJson(path, signal, LARGE_RESPONSE_TIMEOUT_MS));
   return rounds
     .filter(({ round, prices: [{ status }] }) => round <= to && (status === "priced" || status === "no_price"))
-    .map(({ round, timestamp_ms, committee_hash, counted, prices: [result] }) => ({
+    .map(({ round, previous_round, incarnation = 0, timestamp_ms, committee_hash, counted, prices: [result] }) => ({
       round,
+      previousRound: previous_round,
+      lastUnknownRound: Math.max(0, incarnation - 1),
       timestampMs: timestamp_ms,
       committeeHash: committee_hash,
       counted,
@@ -225,3 +228,6 @@ export async function fetchCandles(pair, { fromMs, toMs, intervalMs }, known, si
 
 /** Returns undefined if the round does not list `pair`. @param {Snapshot} snapshot @param {string} pair */
 export const findResult = (snapshot, pair) => snapshot.results[snapshot.committee.pairs.indexOf(pair)];
+
+/** Returns the pairs that only earlier committees have listed. @param {Snapshot} snapshot */
+export const listRemovedPairs = ({ committee }) => committee.former_pairs?.map(({ pair }) => pair) ?? [];

@@ -1,10 +1,12 @@
 import { appendShape, getElement, setText } from "./dom.js";
 import { formatDateTime, formatInteger, formatPrice } from "./format.js";
+import { listRoundGaps } from "./history.js";
 import { getMedian, summarizeResult } from "./results.js";
 import { holdRound } from "./selection.js";
 
 /**
  * @import { Point } from "./api.js"
+ * @import { Gap, History } from "./history.js"
  * @typedef {{x: number, median: number, low: number, high: number}} Vertex
  * @typedef {ReturnType<typeof computeLayout>} Layout
  */
@@ -92,12 +94,12 @@ export function findKeyTarget(event, items, index) {
   return items[Math.min(Math.max(index + step, 0), items.length - 1)];
 }
 
-/** @param {Point[]} points @param {Point} first @param {Point} last @param {Element} svg */
+/** @param {Point[]} points @param {{round: number, timestampMs: number}} first @param {Point} last @param {Element} svg */
 function computeLayout(points, first, last, svg) {
   const scale = computeScale(points.flatMap((point) => Object.values(findValues(point) ?? {})).filter(Number.isFinite), svg);
   const { width } = scale;
   const durationMs = last.timestampMs - first.timestampMs;
-  /** @param {Point} point */
+  /** @param {{timestampMs: number}} point */
   const getX = (point) => (durationMs === 0 ? width : 3 + ((width - 3) * (point.timestampMs - first.timestampMs)) / durationMs);
   return { ...scale, first, last, getX };
 }
@@ -130,6 +132,9 @@ export class Chart {
   #svg = getElement("chart", SVGSVGElement);
   /** @type {Point[]} */
   #points = [];
+  /** @type {History | undefined} */
+  #history;
+  #periodMs = 0;
   #shownRound = 0;
   /** @type {number | undefined} */
   #cursorRound;
@@ -149,10 +154,12 @@ export class Chart {
     this.#svg.addEventListener("keydown", this.#handleKey);
   }
 
-  /** @param {Point[]} points @param {number} shownRound */
-  render(points, shownRound) {
-    if (points === this.#points && shownRound === this.#shownRound) return;
-    this.#points = points;
+  /** @param {History | undefined} history @param {number} shownRound @param {number} periodMs */
+  render(history, shownRound, periodMs) {
+    if (history === this.#history && shownRound === this.#shownRound && periodMs === this.#periodMs) return;
+    this.#history = history;
+    this.#points = history?.points ?? [];
+    this.#periodMs = periodMs;
     this.#shownRound = shownRound;
     this.#draw();
   }
@@ -197,16 +204,36 @@ export class Chart {
     this.#svg.ariaValueNow = String(cursor.round);
     this.#svg.ariaValueText = readout;
 
-    const layout = computeLayout(this.#points, first, last, this.#svg);
+    const gaps = this.#history ? listRoundGaps(this.#history) : [];
+    const startRound = Math.min(first.round, gaps[0]?.from ?? Infinity);
+    const layout = computeLayout(this.#points, this.#estimateTime(startRound, first), last, this.#svg);
     const { bottom, getX, getY } = layout;
     this.#getX = getX;
-    drawAxes(this.#svg, layout, first.timestampMs, last.timestampMs);
+    drawAxes(this.#svg, layout, layout.first.timestampMs, last.timestampMs);
+    for (const gap of gaps) this.#drawGap(gap, layout);
     this.#drawPrices(layout);
     this.#drawUnpricedRounds(layout);
     appendShape(this.#svg, "line", { class: "cursor", x1: getX(cursor), x2: getX(cursor), y1: TOP_MARGIN, y2: bottom });
     const median = getMedian(cursor.result);
     if (median) appendShape(this.#svg, "circle", { cx: getX(cursor), cy: getY(Number(median)), r: 4 });
   };
+
+  /** An unpublished round has no timestamp, so it counts back in periods from `next`. @param {number} round @param {Point} next */
+  #estimateTime(round, next) {
+    return { round, timestampMs: next.timestampMs - (next.round - round) * this.#periodMs };
+  }
+
+  /** @param {Gap} gap @param {Layout} layout */
+  #drawGap({ kind, from, to, next }, { bottom, getX }) {
+    const left = Math.max(0, getX(this.#estimateTime(from - 0.5, next)));
+    const width = Math.max(1, getX(this.#estimateTime(to + 0.5, next)) - left);
+    appendShape(this.#svg, "rect", { class: "gap", x: left, y: TOP_MARGIN, width, height: bottom - TOP_MARGIN });
+    const label = `${formatInteger(to - from + 1)} ${kind}`;
+    const [x, y] = [left + width / 2, (TOP_MARGIN + bottom) / 2];
+    if (width < 2 * LABEL_CHARACTER_WIDTH) return;
+    const transform = `rotate(${width < LABEL_CHARACTER_WIDTH * label.length ? -90 : 0} ${x} ${y})`;
+    appendShape(this.#svg, "text", { class: "gap-label", x, y: y + 4, "text-anchor": "middle", transform }, label);
+  }
 
   /** @param {Layout} layout */
   #drawPrices({ getX, getY }) {

@@ -7,6 +7,7 @@ import { getMedian } from "./results.js";
  * @typedef {{from: number, to: number}} Range Inclusive round numbers.
  * @typedef {Range & {roundCount: number}} ChartRange With the length that the user selected.
  * @typedef {Range & {pair: string, points: Point[]}} History Has every round of the range that lists the pair.
+ * @typedef {Range & {kind: "skipped" | "unknown", next: Point}} Gap Unpublished rounds before the point `next`.
  * @typedef {{baseRound: number, baseTimestampMs: number, ratios: Map<string, number>, pairsWithoutBase: Set<string>}} Changes
  */
 
@@ -46,10 +47,27 @@ export async function fetchHistory(pair, { from, to }, previous, latest, signal)
   const fetchMissing = async (first) => (first <= lastMissing ? fetchPoints(pair, first, lastMissing, signal) : []);
   points.push(...(await fetchFromStoredRound(firstMissing, fetchMissing)));
 
-  const { round, timestampMs, committeeHash, counted } = latest;
+  const { round, previousRound, lastUnknownRound, timestampMs, committeeHash, counted } = latest;
   const result = findResult(latest, pair);
-  if (round >= firstMissing && round <= to && result) points.push({ round, timestampMs, committeeHash, counted, result });
+  if (round >= firstMissing && round <= to && result)
+    points.push({ round, previousRound, lastUnknownRound, timestampMs, committeeHash, counted, result });
   return { pair, from, to, points };
+}
+
+/** @param {History} history @returns {Gap[]} */
+export function listRoundGaps({ from, points }) {
+  return points.flatMap((next, index) => {
+    const [previous, { round, previousRound, lastUnknownRound }] = [points[index - 1], next];
+    // The points lack the base of a restart if it has no certificate.
+    const lacksBase = lastUnknownRound >= previousRound && previous?.committeeHash === next.committeeHash;
+    const first = Math.max(from, (lacksBase ? previous.round : previousRound) + 1);
+    /** @type {Gap[]} */
+    const gaps = [
+      { kind: "unknown", from: first, to: lastUnknownRound, next },
+      { kind: "skipped", from: Math.max(first, lastUnknownRound + 1), to: round - 1, next },
+    ];
+    return gaps.filter((gap) => gap.from <= gap.to);
+  });
 }
 
 /**

@@ -66,6 +66,7 @@ export class RoundNavigation {
 
   /** @param {NavigationState} state */
   render(state) {
+    if (this.#state.target && !state.target) this.#input.value = "";
     this.#state = state;
     // A button with the disabled attribute would lose the keyboard focus while a round loads.
     this.#previousButton.ariaDisabled = String(this.#previousRound === undefined);

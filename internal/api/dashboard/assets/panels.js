@@ -1,4 +1,4 @@
-import { fetchCandles, fetchReveals, findResult } from "./api.js";
+import { fetchCandles, fetchReveals, findResult, listRemovedPairs } from "./api.js";
 import { CandleChart, selectCandleRange } from "./candles.js";
 import { Chart } from "./chart.js";
 import { getElement, setFailureNote, setText } from "./dom.js";
@@ -119,12 +119,16 @@ export class Panels {
     setFailureNote("change-note", "Changes", this.#changeBase.problem);
 
     const result = findResult(shown, pair);
-    const points = this.#history.value?.pair === pair ? this.#history.value.points : [];
+    const history = this.#history.value?.pair === pair ? this.#history.value : undefined;
+    const isRemoved = listRemovedPairs(shown).includes(pair);
     setText("pair-name", pair);
     if (result?.price) setText("pair-price", formatPrice(result.price), "figure");
-    else setText("pair-price", result ? "No price" : "Not listed", "figure warning");
-    setText("pair-detail", result ? describeResult(result) : "");
-    this.#chart.render(points, shown.round);
+    else setText("pair-price", result ? "No price" : isRemoved ? "Removed" : "Not listed", "figure warning");
+    setText(
+      "pair-detail",
+      result ? describeResult(result) : isRemoved ? "Its prices remain in earlier rounds and in the candles." : "",
+    );
+    this.#chart.render(history, shown.round, this.#node.status.value?.period_ms ?? 0);
     const { intervalSeconds } = selectChart(selection);
     const loaded = this.#candles.value;
     getElement("history", HTMLElement).classList.toggle("shows-candles", intervalSeconds > 0);
@@ -133,14 +137,15 @@ export class Panels {
 
     const reveals = isHeld ? this.#heldReveals : this.#node.reveals;
     const missingNames = isHeld ? [] : (status?.missing_members ?? []);
-    renderMembers(reveals.currentValue ?? shown, pair, points, { ownKey: status?.public_key, missingNames });
+    renderMembers(reveals.currentValue ?? shown, pair, history?.points ?? [], { ownKey: status?.public_key, missingNames });
     setFailureNote("reveal-note", "Reveals", reveals.problem);
   }
 
   /** @param {Snapshot} shown @param {Selection} selection */
-  #selectPair({ committee: { pairs } }, { pairText }) {
+  #selectPair(shown, { pairText }) {
+    const { pairs } = shown.committee;
     if (!pairs.includes(this.#defaultPair)) this.#defaultPair = pairs[0] ?? "";
-    return resolvePair(pairText, pairs) || this.#defaultPair;
+    return resolvePair(pairText, [...pairs, ...listRemovedPairs(shown)]) || this.#defaultPair;
   }
 
   /** @param {Snapshot} shown @param {Selection} selection */

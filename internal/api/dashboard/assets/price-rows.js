@@ -8,6 +8,7 @@ import { updateSelection } from "./selection.js";
  * @typedef {object} PriceEntry
  * @property {string} pair
  * @property {Result} [result] Absent if the pair is not listed.
+ * @property {boolean} [isRemoved] An earlier committee has listed the pair.
  * @property {number | undefined} [change] The ratio to the price at the start of the window.
  * @property {boolean} [isBaseMissing] The pair has an estimate, but had none at the start of the window.
  * @property {number | undefined} [bounds] The ratio between the estimate and its farther bound.
@@ -25,12 +26,22 @@ export function openPair(pair) {
   getElement("history", HTMLElement).scrollIntoView({ block: "nearest", behavior: "smooth" });
 }
 
-/** While locked, a new alert overlaps the page instead of moving the rows under the pointer. @param {boolean} isLocked */
+/** The height of the alerts, the round controls and the tiles together, while the layout is locked. @type {number | undefined} */
+let lockedHeight;
+
+/** @param {string[]} ids */
+const sumHeights = (...ids) => ids.reduce((sum, id) => sum + getElement(id, HTMLElement).getBoundingClientRect().height, 0);
+
+function resizeTiles() {
+  const { style } = getElement("tiles", HTMLElement);
+  style.height = lockedHeight === undefined ? "" : `${Math.max(0, lockedHeight - sumHeights("banner", "navigation"))}px`;
+  style.overflow = lockedHeight === undefined ? "" : "hidden";
+}
+
+/** While locked, a new alert takes its height from the tiles instead of moving the rows under the pointer. @param {boolean} isLocked */
 function setLayoutLock(isLocked) {
-  for (const id of ["banner", "navigation", "tiles"]) {
-    const element = getElement(id, HTMLElement);
-    element.style.height = isLocked ? `${element.getBoundingClientRect().height}px` : "";
-  }
+  lockedHeight = isLocked ? sumHeights("banner", "navigation", "tiles") : undefined;
+  resizeTiles();
 }
 
 /** @param {string} pair */
@@ -44,8 +55,8 @@ function createRow(pair) {
 }
 
 /** @param {HTMLTableRowElement} row @param {PriceEntry} entry */
-function updateRow(row, { result, change, isBaseMissing, bounds, spread }) {
-  const priceCell = setCell(row, 1, formatPriceCell(result), result?.price ? "" : "warning");
+function updateRow(row, { result, isRemoved, change, isBaseMissing, bounds, spread }) {
+  const priceCell = setCell(row, 1, isRemoved ? "Removed" : formatPriceCell(result), result?.price ? "" : "warning");
   priceCell.title = result?.price ?? describeResult(result ?? {});
 
   const changeClass = change === undefined || change === 1 ? "muted" : change > 1 ? "good" : "bad";
@@ -72,6 +83,10 @@ export class PriceRows {
     });
     this.#body.addEventListener("pointerenter", setLayoutLock.bind(null, true));
     this.#body.addEventListener("pointerleave", setLayoutLock.bind(null, false));
+    // A ResizeObserver would run after the browser has seen the rows leave the pointer.
+    const observer = new MutationObserver(resizeTiles);
+    for (const id of ["banner", "navigation"])
+      observer.observe(getElement(id, HTMLElement), { childList: true, characterData: true, subtree: true });
     this.#body.addEventListener("focusin", () => {
       this.#updateTabStop();
     });

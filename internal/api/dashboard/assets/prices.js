@@ -1,3 +1,4 @@
+import { listRemovedPairs } from "./api.js";
 import { getElement, setText } from "./dom.js";
 import { computeRatio, formatDateTime, formatInteger } from "./format.js";
 import { openPair, PriceRows } from "./price-rows.js";
@@ -68,14 +69,16 @@ export class PriceTable {
   /** @param {Snapshot} snapshot @param {Changes | undefined} changes @param {string} selectedPair @param {Selection} selection */
   render(snapshot, changes, selectedPair, selection) {
     const entries = listEntries(snapshot, changes);
-    const matches = this.#listMatches(entries, selection.sortKey);
+    const removedEntries = listRemovedPairs(snapshot).map((pair) => ({ pair, isRemoved: true }));
+    const isSearch = compactPair(this.#search.value) !== "";
+    const matches = this.#listMatches(isSearch ? [...entries, ...removedEntries] : entries, selection.sortKey);
     const isOrderPaused = this.#updateOrder(matches, selection, selection.sortKey !== "change" || changes !== undefined);
     const { pairs } = this.#order;
 
     const lastPageIndex = Math.max(0, Math.ceil(pairs.length / PAGE_SIZE) - 1);
     this.#pageIndex = Math.min(this.#pageIndex, lastPageIndex);
     const start = this.#pageIndex * PAGE_SIZE;
-    const entriesByPair = new Map(entries.map((entry) => [entry.pair, entry]));
+    const entriesByPair = new Map([...entries, ...removedEntries].map((entry) => [entry.pair, entry]));
     const page = pairs.slice(start, start + PAGE_SIZE).map((pair) => entriesByPair.get(pair) ?? { pair });
     this.#rows.render(page, selectedPair);
 

@@ -5,9 +5,6 @@ import { MockNetwork } from "./mock-network.js";
 
 const browser = await launchBrowser();
 
-/** The message of an expected failure, which asserts the exact faulty result. */
-const describeFixedBug = (bugId: string) => `${bugId} has changed: make this a regression test, and update journal/bugs.md`;
-
 test("the open candle gets the last round before a halt", async (context) => {
   const network = new MockNetwork();
   // Rounds 1,324 and 1,325 are in the same minute.
@@ -52,30 +49,43 @@ test("a hidden chart with an unpriced round has no negative width", async (conte
   assert.ok(Number(await column.getAttribute("width")) >= 0);
 });
 
-test("expected failure DA603: a chart that starts in a halt omits the gap", async (context) => {
+test("a chart that starts in a halt shows the gap", async (context) => {
   const network = new MockNetwork();
   // The 60 rounds of the chart start at 1,266, at 10:33:00.
   network.skippedRounds = Array.from({ length: 40 }, (_, index) => 1260 + index);
   const page = await network.openPage(context, browser, "#ETH-USD?history=60");
   await waitForText(page, "#chart-readout", "Round 1,325");
   const startLabel = page.locator("#chart text[x='0']");
-  assert.equal(await startLabel.textContent(), "2027-01-08 10:50:00", describeFixedBug("DA603"));
+  assert.equal(await startLabel.textContent(), "2027-01-08 10:33:00");
+  assert.deepEqual(await page.locator("#chart .gap-label").allTextContents(), ["34 skipped"]);
 });
 
-test("expected failure DA604: a removed pair is shown like one that never existed", async (context) => {
+test("a gap in the middle of a chart tells unknown rounds from skipped ones", async (context) => {
+  const network = new MockNetwork();
+  network.restart = { baseRound: 1280, incarnation: 1300, isBaseCertified: false };
+  network.skippedRounds = [1300, 1301, 1302];
+  const page = await network.openPage(context, browser, "#ETH-USD?history=60");
+  await waitForText(page, "#chart-readout", "Round 1,325");
+  assert.deepEqual(await page.locator("#chart .gap-label").allTextContents(), ["20 unknown", "3 skipped"]);
+});
+
+test("a removed pair differs from one that never existed", async (context) => {
   const network = new MockNetwork();
   const page = await network.openPage(context, browser, "#EUR-USD");
   await waitForText(page, "#pair-price", "1,325");
   network.pairs = network.pairs.slice(0, -1);
+  network.formerPairs = ["EUR-USD"];
   network.committeeHash = "01".repeat(32);
   network.latestRound++;
   await page.locator("#pair-price.warning").waitFor();
-  assert.equal(await page.textContent("#pair-price"), "Not listed", describeFixedBug("DA604"));
+  assert.equal(await page.textContent("#pair-price"), "Removed");
   await page.fill("#search", "EUR-USD");
-  assert.equal(await page.textContent("#price-message"), "No pair matches.", describeFixedBug("DA604"));
+  await waitForText(page, "#price-rows", /^EUR-USDRemoved$/);
+  await page.evaluate(`location.hash = "JPY-USD"`);
+  await waitForText(page, "#pair-price", "Not listed");
 });
 
-test("expected failure DA606: the round field keeps its text after a link to the latest round", async (context) => {
+test("a link to the latest round clears the round field", async (context) => {
   const page = await new MockNetwork().openPage(context, browser, "#ETH-USD");
   await waitForText(page, "#pair-price", "1,325");
   await page.fill("#target", "1300");
@@ -83,5 +93,20 @@ test("expected failure DA606: the round field keeps its text after a link to the
   await waitForText(page, "#pair-price", "1,300");
   await page.evaluate(`location.hash = "ETH-USD"`);
   await waitForText(page, "#pair-price", "1,325");
-  assert.equal(await page.inputValue("#target"), "1300", describeFixedBug("DA606"));
+  assert.equal(await page.inputValue("#target"), "");
+});
+
+test("an alert that appears while the pointer is on the prices covers no round control, and moves no row", async (context) => {
+  const network = new MockNetwork();
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#pair-price", "1,325");
+  const row = page.locator("#price-rows tr").first();
+  await row.hover();
+  const rowTop = (await row.boundingBox())?.y ?? NaN;
+  network.uncountedIndexes = [1, 2, 3];
+  network.latestRound++;
+  await page.locator("#banner .warning").waitFor();
+  const [alert, field] = [await page.locator("#banner p").last().boundingBox(), await page.locator("#target").boundingBox()];
+  assert.ok(alert && field && alert.y + alert.height <= field.y, "the alert covers the round field");
+  assert.equal(Math.round((await row.boundingBox())?.y ?? 0), Math.round(rowTop));
 });

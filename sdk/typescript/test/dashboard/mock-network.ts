@@ -40,6 +40,7 @@ function encodeBitmap(indexes: number[], size: number): Uint8Array {
 export class MockNetwork {
   names = Array.from({ length: 10 }, (_, index) => `validator-${index}`);
   pairs = ["BTC-USD", "ETH-USD", "SOL-USD", "EUR-USD"];
+  formerPairs: string[] = [];
   /** The page loads the names and pairs once for each hash. */
   committeeHash = "00".repeat(32);
   latestRound = 1325;
@@ -180,7 +181,14 @@ export class MockNetwork {
     return JSON.stringify({
       rounds: rounds
         .filter((round) => !this.#isUncertified(round))
-        .map((round) => ({ ...header, round, timestamp_ms: this.getTimeMs(round), prices: [getResult(round)] })),
+        .map((round) => ({
+          ...header,
+          round,
+          previous_round: published.findLast((other) => other < round) ?? 0,
+          incarnation: round > this.restart.baseRound ? this.restart.incarnation : 0,
+          timestamp_ms: this.getTimeMs(round),
+          prices: [getResult(round)],
+        })),
     });
   }
 
@@ -199,6 +207,7 @@ export class MockNetwork {
       return JSON.stringify({
         members: this.names.map((memberName) => ({ name: memberName, public_key: `key of ${memberName}`, weight: 1 })),
         pairs: this.pairs,
+        former_pairs: this.formerPairs.map((pair) => ({ pair })),
       });
     const path = pathname === "/" ? "/index.html" : pathname;
     response.setHeader("Content-Type", CONTENT_TYPES[extname(path)] ?? "");
