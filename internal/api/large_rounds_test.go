@@ -126,28 +126,42 @@ func TestStreamThatWaitsDuringATruncationSendsNoRoundOfTheNewBranch(t *testing.T
 	})
 }
 
+// measureDelayBesideSlowReaders returns the virtual time for which a resumed stream waits while 4 others write whole JSON rounds.
+func measureDelayBesideSlowReaders(t *testing.T, selected representation, writeDuration time.Duration) time.Duration {
+	const pairCount, roundCount, slowReaderCount = 4000, 6, 4
+	server := newServerWithRounds(t, NewValidatorLimits(), pairCount, roundCount)
+	loadRound := func(from uint64, parts representation) *subscriber {
+		stream := newSubscriber(server, from)
+		_, _, err := stream.findNextRound(t.Context(), parts)
+		require.NoError(t, err)
+		return stream
+	}
+	var writes sync.WaitGroup
+	defer writes.Wait()
+	for from := range uint64(slowReaderCount) {
+		stream := loadRound(from+1, representation{})
+		writes.Go(func() { time.Sleep(writeDuration); stream.releaseRound() })
+	}
+	startedAt := time.Now()
+	loadRound(slowReaderCount+1, selected).releaseRound()
+	return time.Since(startedAt)
+}
+
+func TestSlowReadersOfWholeJSONRoundsDelayNoOtherKindOfStream(t *testing.T) {
+	for _, selected := range []representation{{pairs: []string{"BTC-USD"}}, {isBinary: true}, {acceptsCompact: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			require.Zero(t, measureDelayBesideSlowReaders(t, selected, 2*time.Second), "%+v", selected)
+		})
+	}
+}
+
 func TestKnownSlowSubscribersAtRecentRoundsDelayAResumedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const pairCount, roundCount, slowReaderCount, writeDuration = 4000, 6, 4, 2 * time.Second
-		server := newServerWithRounds(t, NewValidatorLimits(), pairCount, roundCount)
-		loadRound := func(from uint64) *subscriber {
-			stream := newSubscriber(server, from)
-			_, _, err := stream.findNextRound(t.Context(), representation{pairs: []string{}})
-			require.NoError(t, err)
-			return stream
-		}
-		var writes sync.WaitGroup
-		defer writes.Wait()
-		for from := range uint64(slowReaderCount) {
-			stream := loadRound(from + 1)
-			writes.Go(func() { time.Sleep(writeDuration); stream.releaseRound() })
-		}
-		startedAt := time.Now()
-		loadRound(slowReaderCount + 1).releaseRound()
-		delay := time.Since(startedAt)
+		const writeDuration = 2 * time.Second
+		delay := measureDelayBesideSlowReaders(t, representation{}, writeDuration)
 		var violation error
 		if delay >= writeDuration/2 {
-			violation = fmt.Errorf("%d slow readers delayed the stream by %s, expected under %s", slowReaderCount, delay, writeDuration/2)
+			violation = fmt.Errorf("slow readers delayed a stream of whole JSON rounds by %s, expected under %s", delay, writeDuration/2)
 		}
 		knownbug.ExpectAtMost(t, "ST942", "the delay of the resumed stream", delay, writeDuration)
 		knownbug.ExpectFailure(t, "ST942", violation)

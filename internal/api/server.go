@@ -73,7 +73,8 @@ type Server struct {
 	subscriberSlots slotpool.Pool
 	fanOut          fanOut
 	// recentReplays has slots of its own, so that no read of history stops a stream that resumes after a short disconnection.
-	recentReplays, oldReplays *replayQueue
+	// recentJSONReplays keeps the long writes of whole JSON rounds out of those slots.
+	recentReplays, recentJSONReplays, oldReplays *replayQueue
 }
 
 // New returns a server. It starts no goroutine.
@@ -124,6 +125,7 @@ func New(options Options) (*Server, error) {
 		fanOut:    fanOut{queues: map[<-chan struct{}]*waiterQueue{}},
 	}
 	s.recentReplays = newReplayQueue(httpserver.MarkUrgent(context.Background()), s, httpserver.NewSlots(limits.MaxBulkRequests))
+	s.recentJSONReplays = newReplayQueue(s.recentReplays.baseContext, s, httpserver.NewSlots(limits.MaxBulkRequests))
 	s.oldReplays = newReplayQueue(context.Background(), s, s.bulkSlots)
 	s.history = newCommitteeHistory(&options, s.workers)
 	public := options.Registry

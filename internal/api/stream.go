@@ -174,11 +174,7 @@ func (u *subscriber) findNextRound(ctx context.Context, parts representation) (*
 	isRecovered := u.server.options.Status().IsRecovered
 	round, err := u.server.findLatestAtOrAfter(u.from)
 	if round == nil && err == nil {
-		queue := u.server.oldReplays
-		if u.isAtRecentRound() {
-			queue = u.server.recentReplays
-		}
-		round, u.releaseReplay, err = queue.acquireRound(ctx, replayKey{u.revision, u.from}, parts)
+		round, u.releaseReplay, err = u.selectQueue(parts).acquireRound(ctx, replayKey{u.revision, u.from}, parts)
 	}
 	if errors.Is(err, store.ErrNotPublished) {
 		return nil, stale, nil
@@ -186,6 +182,16 @@ func (u *subscriber) findNextRound(ctx context.Context, parts representation) (*
 		return nil, stale, err
 	}
 	return round, u.server.computeStaleness(round, isRecovered), nil
+}
+
+func (u *subscriber) selectQueue(parts representation) *replayQueue {
+	switch {
+	case !u.isAtRecentRound():
+		return u.server.oldReplays
+	case parts.isBinary || parts.acceptsCompact || parts.isSmallSelection():
+		return u.server.recentReplays
+	}
+	return u.server.recentJSONReplays
 }
 
 func (u *subscriber) releaseRound() {
