@@ -212,7 +212,8 @@ func BenchmarkSeries(b *testing.B) {
 		}{{"http", f.readOverHTTP}, {"go", f.readInGo}, {"typescript", f.readInTypeScript}, {"command", f.readWithCommand}} {
 			for _, mode := range []string{"unverified", "verified"} {
 				query := seriesQuery{"", end.Add(-shape.duration), end, shape.interval, mode == "verified"}
-				if query.from.UnixMilli() <= f.genesis.GenesisTimeMs || query.isVerified && reader.name == "http" {
+				// Verified candles read every round, as the verified results of the same range do.
+				if query.from.UnixMilli() <= f.genesis.GenesisTimeMs || query.isVerified && (reader.name == "http" || shape.interval > 0) {
 					continue
 				}
 				b.Run(shape.name+"/"+mode+"/"+reader.name, func(b *testing.B) {

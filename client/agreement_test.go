@@ -3,10 +3,12 @@ package client_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -40,9 +42,11 @@ type agreementCase struct {
 }
 
 type question struct {
-	// Kind is latest, round, time or last_price.
-	Kind  string `json:"kind"`
-	Value int64  `json:"value"`
+	// Kind is latest, round, time, last_price or candles. For candles, Value is the interval in milliseconds.
+	Kind   string `json:"kind"`
+	Value  int64  `json:"value"`
+	FromMs int64  `json:"from_ms,omitzero"`
+	ToMs   int64  `json:"to_ms,omitzero"`
 }
 
 // buildChain builds rounds 1 and 2, and then one step for each letter of steps:
@@ -145,6 +149,17 @@ func formatAnswer(round uint64, err error) string {
 	return fmt.Sprint(round)
 }
 
+func formatCandles(t *testing.T, read func(context.Context, client.CandleQuery) iter.Seq2[client.Candle, error], q question) (text string) {
+	query := client.CandleQuery{Pair: "BTC-USD", From: time.UnixMilli(q.FromMs), To: time.UnixMilli(q.ToMs),
+		Interval: time.Duration(q.Value) * time.Millisecond}
+	for c, err := range read(t.Context(), query) {
+		require.NoError(t, err)
+		text += fmt.Sprintln(c.StartMs, c.Open.Round, c.High.Round, c.Low.Round, c.Close.Round, c.PricedCount,
+			c.Gaps.NoPrice, c.Gaps.NotListed, c.Gaps.Skipped, c.Gaps.HasUnknown, c.IsComplete)
+	}
+	return text
+}
+
 func answerInGo(t *testing.T, test agreementCase) (answers []string) {
 	options := client.Options{
 		Genesis: test.Genesis, Endpoints: []string{test.URL}, CheckpointFile: t.TempDir() + "/checkpoint.json", RequestTimeout: time.Minute,
@@ -156,6 +171,9 @@ func answerInGo(t *testing.T, test agreementCase) (answers []string) {
 	for _, q := range test.Questions {
 		var price *client.Price
 		switch q.Kind {
+		case "candles":
+			answers = append(answers, formatCandles(t, oracle.ReadCandles, q))
+			continue
 		case "latest":
 			price, err = oracle.GetPrice(t.Context(), "BTC-USD")
 		case "round":
@@ -308,14 +326,41 @@ func TestSDKsAgreeWithTheAPIOnRandomQuestions(t *testing.T) {
 		questions, rounds := []question{{Kind: "last_price"}}, listChain(network)
 		for _, round := range rounds[:len(rounds)-1] {
 			offsetMs := []int64{0, 1, 500, 999, 1000, 1500, 2500}[random.IntN(7)]
-			questions = append(questions, question{"round", int64(round.Header.Round) + random.Int64N(2)},
-				question{"time", min(round.Header.TimestampMs+offsetMs, network.Tip.Header.TimestampMs-1)},
-				question{"time", round.Header.TimestampMs + 500})
+			questions = append(questions, question{Kind: "round", Value: int64(round.Header.Round) + random.Int64N(2)},
+				question{Kind: "time", Value: min(round.Header.TimestampMs+offsetMs, network.Tip.Header.TimestampMs-1)},
+				question{Kind: "time", Value: round.Header.TimestampMs + 500})
 		}
 		test := newAgreementCase(t, steps.String(), network, network, startNode(t, network).URL, questions...)
 		cases, answers = append(cases, test), append(answers, answerInGo(t, test))
 		for index, q := range questions {
 			assert.Equal(t, answers[len(answers)-1][index], answerInHTTP(t, test.URL, q), "%s: %v", test.Name, q)
+		}
+	}
+	requireAgreement(t, cases, answers)
+}
+
+func TestSDKsComputeTheCandlesOfTheNode(t *testing.T) {
+	t.Parallel()
+	var cases []agreementCase
+	var answers [][]string
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, steps := range []string{"rxgnrRxr", "gxUrhgnr", "xrUUgrRg"} {
+		network := buildChain(steps)
+		rounds := listChain(network)
+		pickTimeMs := func() int64 {
+			return rounds[random.IntN(len(rounds))].Header.TimestampMs + []int64{-1500, 0, 1, 700}[random.IntN(4)]
+		}
+		questions := []question{{"candles", 4000, getTime(-5000).UnixMilli(), getTime(1e6).UnixMilli()}}
+		for range 5 {
+			firstMs, secondMs := pickTimeMs(), pickTimeMs()
+			fromMs, toMs := min(firstMs, secondMs), max(firstMs, secondMs)+1
+			questions = append(questions, question{"candles", 400 + random.Int64N(4000), fromMs, toMs})
+		}
+		test := newAgreementCase(t, steps, network, network, startNode(t, network).URL, questions...)
+		cases, answers = append(cases, test), append(answers, answerInGo(t, test))
+		oracle := newClient(t, network, client.Options{RequestTimeout: time.Minute}, test.URL)
+		for index, q := range questions {
+			assert.Equal(t, formatCandles(t, oracle.ReadUnverifiedCandles, q), answers[len(answers)-1][index], "%s: %v", steps, q)
 		}
 	}
 	requireAgreement(t, cases, answers)

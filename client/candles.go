@@ -37,7 +37,7 @@ type Candle struct {
 	High    CandlePrice `json:"high,omitzero"`
 	Low     CandlePrice `json:"low,omitzero"`
 	Close   CandlePrice `json:"close,omitzero"`
-	// PricedCount and Gaps are never verified.
+	// PricedCount and Gaps count the rounds of the interval.
 	PricedCount uint64            `json:"priced_count"`
 	Gaps        schema.CandleGaps `json:"gaps,omitzero"`
 	// IsComplete is false while the interval is open, or if every endpoint lacks some of its rounds or certificates.
@@ -53,9 +53,8 @@ type CandleQuery struct {
 }
 
 // ReadCandles yields candles in order, and ends as ReadPriceHistory does.
-// Each of the four prices is verified as the firm price of its round,
-// with a timestamp in the interval. That it is the first, highest, lowest or last one is the endpoint's claim, which only
-// ReadPriceHistory can confirm.
+// It computes each candle from the verified result of every round, so it takes as long as that method. If no endpoint has all rounds of
+// an interval, the candle is not complete, and is an endpoint's claim, of which only the four prices and their rounds are verified.
 func (c *Client) ReadCandles(ctx context.Context, query CandleQuery) iter.Seq2[Candle, error] {
 	return c.readCandles(ctx, query, true)
 }
@@ -75,9 +74,12 @@ func (c *Client) readCandles(ctx context.Context, query CandleQuery, needsProofs
 		return yieldError[Candle](err)
 	}
 	return readClaimedRange(ctx, c, window, func(newest *chain.Header) iter.Seq2[Candle, error] {
+		if needsProofs {
+			return c.iterateVerifiedCandles(ctx, candleRequest{window, intervalMs, true, newest})
+		}
 		cursors := pageRange{first: window.fromMs, end: window.toMs}
 		return iteratePages(ctx, cursors, func(ctx context.Context, fromMs, _ int64) (page[Candle], error) {
-			return c.readCandlePage(ctx, candleRequest{pairWindow{window.pair, fromMs, window.toMs}, intervalMs, needsProofs, newest})
+			return c.readCandlePage(ctx, candleRequest{pairWindow{window.pair, fromMs, window.toMs}, intervalMs, false, newest})
 		})
 	})
 }

@@ -18,6 +18,10 @@ import (
 // ExportBundle audits a round, and returns it with its proofs. If the endpoints have pruned the early
 // handovers, the bundle omits all, and its audit needs a checkpoint from the current term on.
 func (c *Client) ExportBundle(ctx context.Context, round uint64) (*Bundle, error) {
+	return readOneBranch(ctx, c, func() (*Bundle, error) { return c.readBundle(ctx, round) })
+}
+
+func (c *Client) readBundle(ctx context.Context, round uint64) (*Bundle, error) {
 	audit, err := c.AuditRound(ctx, round)
 	if err != nil {
 		return nil, err

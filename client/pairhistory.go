@@ -47,10 +47,14 @@ func (c *Client) GetPriceHistory(ctx context.Context, pair string, from uint64, 
 	if err := cmp.Or(err, checkRange(from, limit)); err != nil {
 		return nil, err
 	}
-	results, err := c.readPairResults(ctx, pair, from, limit)
+	results, err := readOneBranch(ctx, c, func() ([]pairResult, error) { return c.readPairResults(ctx, pair, from, limit) })
 	if err != nil {
 		return nil, err
 	}
+	return c.convertPairResults(ctx, pair, results), nil
+}
+
+func (c *Client) convertPairResults(ctx context.Context, pair string, results []pairResult) []HistoryEntry {
 	if slices.ContainsFunc(results, func(result pairResult) bool { return result.needsFormat1Listing(pair) }) {
 		c.waitForFormat1Listing(ctx, pair)
 	}
@@ -59,13 +63,12 @@ func (c *Client) GetPriceHistory(ctx context.Context, pair string, from uint64, 
 		price, reason := c.convertPairResult(pair, result)
 		entries[index] = HistoryEntry{result.header.Round, c.genesis.QuoteTimeMs(result.header), result.header.Incarnation, price, reason}
 	}
-	return entries, nil
+	return entries
 }
 
 // readPairResults returns 1 to limit consecutive results, from as many pages as it takes. It omits the error of a later page,
 // which the caller's next read then gets.
 func (c *Client) readPairResults(ctx context.Context, pair string, from uint64, limit int) (results []pairResult, _ error) {
-	firstRound, truncations := from, c.reportedTruncations.Load()
 	for pageLimit := c.computePageLimit(); len(results) < limit; from = results[len(results)-1].header.Round + 1 {
 		pageLimit = min(pageLimit, limit-len(results))
 		page, err := readShrinkingPage(ctx, &pageLimit, func(limit int) ([]pairResult, error) {
@@ -76,10 +79,6 @@ func (c *Client) readPairResults(ctx context.Context, pair string, from uint64, 
 		})
 		if err != nil && (len(results) == 0 || ctx.Err() != nil || cmp.Or(c.trust.CheckRoot(), c.checkTruncation(ctx)) != nil) {
 			return nil, err
-		}
-		// A truncation that has been acknowledged since the first page may have dropped rounds of results.
-		if len(results) > 0 && c.reportedTruncations.Load() != truncations {
-			return c.readPairResults(ctx, pair, firstRound, limit)
 		}
 		if results = append(results, page...); len(page) < pageLimit {
 			break

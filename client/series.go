@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,9 +103,9 @@ func (c *Client) FindRoundAfter(ctx context.Context, at time.Time) (round uint64
 
 // ReadPriceHistory yields the verified result of pair in every published round whose header timestamp is in [from, to), up to the
 // latest round. If rounds may be missing after that one, it ends with the error of FindRoundAfter(to).
-// It ends after an error. Its memory does not depend on the range.
+// It ends after an error, such as a *TruncatedError of any truncation after its first entry. Its memory does not depend on the range.
 func (c *Client) ReadPriceHistory(ctx context.Context, pair string, from, to time.Time) iter.Seq2[HistoryEntry, error] {
-	return func(yield func(HistoryEntry, error) bool) {
+	return iterateOneBranch(c, func(yield func(HistoryEntry, error) bool) {
 		if _, err := newPairWindow(pair, from, to); err != nil {
 			yield(HistoryEntry{}, err)
 			return
@@ -128,7 +129,7 @@ func (c *Client) ReadPriceHistory(ctx context.Context, pair string, from, to tim
 		if endErr != nil {
 			yield(HistoryEntry{}, endErr)
 		}
-	}
+	})
 }
 
 // readClaimedRange yields the list that readPages builds from the claims of endpoints, which must reach the given header.
@@ -136,7 +137,7 @@ func (c *Client) ReadPriceHistory(ctx context.Context, pair string, from, to tim
 func readClaimedRange[T any](
 	ctx context.Context, c *Client, window pairWindow, readPages func(newest *chain.Header) iter.Seq2[T, error],
 ) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
+	return iterateOneBranch(c, func(yield func(T, error) bool) {
 		end, err := c.findRangeEnd(ctx, window.toMs)
 		if errors.Is(err, ErrCheckpointExpired) {
 			end, err = rangeEnd{newest: c.genesis.Header()}, nil
@@ -153,7 +154,7 @@ func readClaimedRange[T any](
 		if end.err != nil {
 			yieldError[T](end.err)(yield)
 		}
-	}
+	})
 }
 
 // explainUnknownPair replaces an endpoint's unsigned refusal of pair by ErrNotListed, if the committees confirm it.
@@ -161,6 +162,11 @@ func (c *Client) explainUnknownPair(ctx context.Context, pair string, refusal er
 	if apiclient.GetErrorCode(refusal) != schema.CodeUnknownPair {
 		return refusal
 	}
+	return cmp.Or(c.findNeverListedError(ctx, pair), refusal)
+}
+
+// findNeverListedError returns ErrNotListed if the committees show that pair has never been listed, and else nil.
+func (c *Client) findNeverListedError(ctx context.Context, pair string) error {
 	latest, err := c.readLatestRound(ctx)
 	if err == nil {
 		_, err = c.getPairPrice(ctx, pair, latest.getPairResult(pair))
@@ -168,7 +174,7 @@ func (c *Client) explainUnknownPair(ctx context.Context, pair string, refusal er
 	if errors.Is(err, ErrNotListed) && !errors.Is(err, ErrDelisted) {
 		return err
 	}
-	return refusal
+	return nil
 }
 
 // newShortListError rejects the last page of an endpoint that lags, so that the next one is asked.
@@ -185,16 +191,27 @@ func (c *Client) ReadPriceHistoryByRound(ctx context.Context, pair string, first
 	if err := checkRoundNumber(first); err != nil {
 		return yieldError[HistoryEntry](err)
 	}
+	pair, err := chain.NormalizePair(pair)
+	if err != nil {
+		return yieldError[HistoryEntry](err)
+	}
+	return iterateOneBranch(c, iteratePairResults(ctx, c, pair, first, last, c.convertPairResults))
+}
+
+// iteratePairResults yields the converted results of a normalized pair, up to the first published round that is at least last.
+func iteratePairResults[T any](
+	ctx context.Context, c *Client, pair string, first, last uint64, convert func(context.Context, string, []pairResult) []T,
+) iter.Seq2[T, error] {
 	cursors := pageRange{int64(first), int64(min(last, chain.MaxRound)) + 1, int64(first), MaxRangeRounds}
-	return iteratePages(ctx, cursors, func(ctx context.Context, from, to int64) (page[HistoryEntry], error) {
-		entries, err := c.GetPriceHistory(ctx, pair, uint64(from), int(to-from))
+	return iteratePages(ctx, cursors, func(ctx context.Context, from, to int64) (page[T], error) {
+		results, err := c.readPairResults(ctx, pair, uint64(from), int(to-from))
 		if err != nil {
-			return page[HistoryEntry]{}, err
+			return page[T]{}, err
 		}
-		if index := slices.IndexFunc(entries, func(entry HistoryEntry) bool { return int64(entry.Round) >= to-1 }); index >= 0 {
-			entries = entries[:index+1]
+		if index := slices.IndexFunc(results, func(result pairResult) bool { return int64(result.header.Round) >= to-1 }); index >= 0 {
+			results = results[:index+1]
 		}
-		return page[HistoryEntry]{entries, int64(entries[len(entries)-1].Round) + 1}, nil
+		return page[T]{convert(ctx, pair, results), int64(results[len(results)-1].header.Round) + 1}, nil
 	})
 }
 

@@ -3,6 +3,8 @@ package client_test
 import (
 	"iter"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -41,6 +43,40 @@ func newCandleNetwork(t *testing.T) *apitest.Network {
 	return network
 }
 
+// startPruningProxy claims to lack the start of every time range, so that a client needs the claimed candles of the node at nodeURL.
+func startPruningProxy(t *testing.T, network *apitest.Network, nodeURL string) string {
+	target, err := url.Parse(nodeURL)
+	require.NoError(t, err)
+	return startDishonestNode(t, network, "/v1/", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		if r.URL.Path == "/v1/rounds" && r.URL.Query().Has("from_ms") {
+			http.Error(w, `{"error":{"code":"pruned","message":"no history"}}`, http.StatusGone)
+		} else {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+		}
+	})
+}
+
+func TestEndpointCannotHideTheExtremesOrGapsOfACompleteCandle(t *testing.T) {
+	t.Parallel()
+	network := newCandleNetwork(t)
+	query := client.CandleQuery{Pair: "BTC-USD", From: getTime(500), To: getTime(7500), Interval: 7 * time.Second}
+	honest := newClient(t, network, client.Options{}, startNode(t, network).URL)
+	expected, err := collectRows(honest.ReadUnverifiedCandles(t.Context(), query))
+	require.NoError(t, err)
+	hiding := startEditingNode(t, network, "/v1/candles/", func(p *schema.CandlePage) {
+		p.Candles[0].High, p.Candles[0].Low, p.Candles[0].Gaps = p.Candles[0].Close, p.Candles[0].Open, schema.CandleGaps{}
+	})
+	candles, err := collectRows(newClient(t, network, client.Options{}, hiding).ReadCandles(newContext(t), query))
+	require.NoError(t, err)
+	require.Equal(t, expected, candles)
+
+	pruning := startPruningProxy(t, network, hiding)
+	candles, err = collectRows(newClient(t, network, client.Options{}, pruning).ReadCandles(newContext(t), query))
+	require.NoError(t, err)
+	require.Len(t, candles, 1)
+	require.False(t, candles[0].IsComplete)
+}
+
 func TestForgedCandleFailsOverToTheNextEndpoint(t *testing.T) {
 	t.Parallel()
 	network := newCandleNetwork(t)
@@ -68,7 +104,7 @@ func TestForgedCandleFailsOverToTheNextEndpoint(t *testing.T) {
 		"an omitted candle":      func(p *schema.CandlePage) { p.Candles = p.Candles[1:] },
 		"an endless list":        func(p *schema.CandlePage) { *p = schema.CandlePage{NextFromMs: p.Candles[0].StartMs} },
 	} {
-		forging := startEditingNode(t, network, "/v1/candles/", edit)
+		forging := startPruningProxy(t, network, startEditingNode(t, network, "/v1/candles/", edit))
 		_, err := collectRows(newClient(t, network, client.Options{}, forging).ReadCandles(newContext(t), query))
 		require.ErrorIs(t, err, client.ErrUnverifiable, name)
 		candles, err := collectRows(newClient(t, network, client.Options{}, forging, honest).ReadCandles(newContext(t), query))

@@ -150,7 +150,7 @@ func (c *Client) GetAverage(ctx context.Context, pair string, from, to time.Time
 	}
 
 	window := pairWindow{pair, from.UnixMilli(), to.UnixMilli()}
-	results, err := c.readWindow(ctx, window, nil)
+	results, err := readOneBranch(ctx, c, func() ([]pairResult, error) { return c.readWindow(ctx, window, nil) })
 	if err != nil {
 		return nil, err
 	}
@@ -164,6 +164,10 @@ func (c *Client) GetRecentAverage(ctx context.Context, pair string, duration tim
 	if err := cmp.Or(err, c.checkWindow(duration)); err != nil {
 		return nil, err
 	}
+	return readOneBranch(ctx, c, func() (*chain.Average, error) { return c.readRecentAverage(ctx, pair, duration) })
+}
+
+func (c *Client) readRecentAverage(ctx context.Context, pair string, duration time.Duration) (*chain.Average, error) {
 	var results []pairResult
 	for moveCount := 0; ; moveCount++ {
 		latest, err := c.GetLatestRound(ctx)

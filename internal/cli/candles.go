@@ -32,8 +32,8 @@ func newCandlesCommand() *cobra.Command {
 		Use:   "candles PAIR...",
 		Short: "Print the open, high, low and close of some pairs for each interval",
 		Long: "Print the open, high, low and close of the firm prices in each interval, with their rounds and the gaps.\n" +
-			"Each price is verified in its round. That it is the first, highest, lowest or last one is the node's claim,\n" +
-			"as are the gaps; oracle history verifies every round.",
+			"A complete candle is computed from the verified result of every round, which takes as long as oracle history.\n" +
+			"With your own gateway, --unverified is much faster.",
 		Example: "  oracle candles BTC-USD --interval 1h --from 2027-01-08T00:00Z --csv --url http://127.0.0.1:8080 --genesis genesis.json",
 		Args:    withUsage(cobra.MinimumNArgs(1)),
 		RunE: func(command *cobra.Command, args []string) error {

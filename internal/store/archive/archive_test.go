@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/candles"
 	"github.com/pico-markets/oracle/internal/store/disk"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
@@ -126,7 +127,7 @@ func TestRoundsColumnsAndSummariesAreRestoredExactly(t *testing.T) {
 			if expectedSummaries[hour] == nil {
 				expectedSummaries[hour] = &Summary{}
 			}
-			expectedSummaries[hour].Extend(NewSummary(expected.Results[pairIndex].Price, expected.Header.Round))
+			expectedSummaries[hour].Extend(candles.NewSummary(expected.Results[pairIndex].Price, expected.Header.Round))
 		}
 		for _, term := range directory.Terms {
 			summaries, err := source.ReadSummaries(term, pairIndex)

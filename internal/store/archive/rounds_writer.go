@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/candles"
 )
 
 // RoundWriter writes a file of rounds. It holds one block and the summaries of one term in memory.
@@ -68,7 +69,7 @@ func (w *RoundWriter) summarizeRound(round *chain.Round) {
 	hour.RoundCount, hour.LastTimestampMs, hour.LastRound = hour.RoundCount+1, header.TimestampMs, header.Round
 	hour.HasRestart = hour.HasRestart || header.FollowsRestart() || !round.IsCertified()
 	for pair := range summaries {
-		summaries[pair].Extend(NewSummary(round.Results[pair].Price, header.Round))
+		summaries[pair].Extend(candles.NewSummary(round.Results[pair].Price, header.Round))
 	}
 }
 
@@ -80,7 +81,7 @@ func (w *RoundWriter) finishTerm() {
 	payloads := make([][]byte, w.term.PairCount)
 	for pair := range payloads {
 		for position := range w.term.Hours {
-			payloads[pair] = w.summaries[position][pair].appendEncoding(payloads[pair], &w.term.Hours[position])
+			payloads[pair] = appendSummary(payloads[pair], &w.summaries[position][pair], &w.term.Hours[position])
 		}
 	}
 	w.term.summaries, w.summaries = w.frames.writeFrames(payloads...), nil

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/candles"
 	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
@@ -14,45 +15,8 @@ const (
 	summarySize = 4*(4+4) + 4
 )
 
-// RoundPrice is a firm price, and the number of the round that certifies it.
-type RoundPrice struct {
-	Price chain.Price
-	Round uint64
-}
-
-// Summary describes the firm prices of one pair in consecutive rounds. It is zero if there is none.
-// Of equal extremes, it names the first.
-type Summary struct {
-	Open, High, Low, Close RoundPrice
-	PricedCount            uint64
-}
-
-// NewSummary returns the summary of one round.
-func NewSummary(price chain.Price, round uint64) Summary {
-	if price == chain.NoPrice {
-		return Summary{}
-	}
-	only := RoundPrice{price, round}
-	return Summary{only, only, only, only, 1}
-}
-
-// Extend adds the summary of later rounds to s.
-func (s *Summary) Extend(later Summary) {
-	if later.PricedCount == 0 {
-		return
-	}
-	if s.PricedCount == 0 {
-		*s = later
-		return
-	}
-	if later.High.Price > s.High.Price {
-		s.High = later.High
-	}
-	if later.Low.Price < s.Low.Price {
-		s.Low = later.Low
-	}
-	s.Close, s.PricedCount = later.Close, s.PricedCount+later.PricedCount
-}
+// Summary describes the firm prices of one pair in one Hour.
+type Summary = candles.Summary
 
 // Hour describes the consecutive rounds of a term whose timestamps are in one UTC hour. Each pair has a Summary of them.
 type Hour struct {
@@ -73,8 +37,8 @@ func (t *Term) FindHour(index uint64) int {
 	return sort.Search(len(t.Hours)-1, func(i int) bool { return t.Hours[i].LastIndex() >= index })
 }
 
-func (s *Summary) appendEncoding(buffer []byte, hour *Hour) []byte {
-	for _, point := range []RoundPrice{s.Open, s.High, s.Low, s.Close} {
+func appendSummary(buffer []byte, s *Summary, hour *Hour) []byte {
+	for _, point := range []candles.RoundPrice{s.Open, s.High, s.Low, s.Close} {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(point.Price))
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(point.Round-hour.FirstRound))
 	}
@@ -85,8 +49,9 @@ func decodeSummary(data []byte, hour *Hour) (s Summary) {
 	if s.PricedCount = uint64(binary.BigEndian.Uint32(data[summarySize-4:])); s.PricedCount == 0 {
 		return s
 	}
-	for _, point := range []*RoundPrice{&s.Open, &s.High, &s.Low, &s.Close} {
-		*point = RoundPrice{chain.Price(binary.BigEndian.Uint32(data)), hour.FirstRound + uint64(binary.BigEndian.Uint32(data[4:]))}
+	for _, point := range []*candles.RoundPrice{&s.Open, &s.High, &s.Low, &s.Close} {
+		point.Price = chain.Price(binary.BigEndian.Uint32(data))
+		point.Round = hour.FirstRound + uint64(binary.BigEndian.Uint32(data[4:]))
 		data = data[8:]
 	}
 	return s

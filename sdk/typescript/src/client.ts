@@ -11,9 +11,10 @@ import { findLastPricedRound } from "./failover/last-price.js";
 import type { PairListing } from "./failover/listings.js";
 import { readAverageInputs, readRoundAtTime } from "./failover/ranges.js";
 import { Reader } from "./failover/reader.js";
-import { iterateCandles, iterateHistory, iterateSeries } from "./failover/series.js";
+import { iterateHistory, iterateSeries, iterateUnverifiedCandles } from "./failover/series.js";
 import { Subscription } from "./failover/subscription.js";
 import { readUpdate } from "./failover/update.js";
+import { iterateVerifiedCandles } from "./failover/verified-candles.js";
 import { type RoundSelection, selectResult, Verifier } from "./failover/verifier.js";
 import { checkEndpoints, checkInteger, parsePairs, parseTime, parseWindow } from "./options.js";
 import type { ClientOptions, ReadOptions, RoundOptions, SubscribeOptions, UpdateOptions } from "./options.js";
@@ -251,8 +252,9 @@ export class OracleClient {
   }
 
   /**
-   * Yields one candle for each `intervalMs` from `from` on. The last ends at `to`, or holds the newest round. Each of the four prices is
-   * verified as the firm price of its round, in the interval. That it is the first, highest, lowest or last is the endpoint's claim.
+   * Yields one candle for each `intervalMs` from `from` on. The last ends at `to`, or holds the newest round. It computes
+   * each from the verified result of every round, so it takes as long as `readPriceHistory`. If no endpoint has all rounds of an
+   * interval, the candle is not complete, and is an endpoint's claim, of which only the four prices and their rounds are verified.
    */
   readCandles(
     pair: string,
@@ -262,7 +264,7 @@ export class OracleClient {
     { signal }: ReadOptions = {},
   ): AsyncGenerator<Candle, void> {
     checkInteger("intervalMs", intervalMs, MAX_CANDLE_INTERVAL_MS);
-    return iterateCandles(this.#reader, parseWindow(pair, from, to), intervalMs, true, signal);
+    return iterateVerifiedCandles(this.#reader, parseWindow(pair, from, to), intervalMs, signal);
   }
 
   /** Is `readCandles` without any proof, and so needs one request for thousands of candles. */
@@ -274,7 +276,7 @@ export class OracleClient {
     { signal }: ReadOptions = {},
   ): AsyncGenerator<Candle, void> {
     checkInteger("intervalMs", intervalMs, MAX_CANDLE_INTERVAL_MS);
-    return iterateCandles(this.#reader, parseWindow(pair, from, to), intervalMs, false, signal);
+    return iterateUnverifiedCandles(this.#reader, parseWindow(pair, from, to), intervalMs, signal);
   }
 
   /**

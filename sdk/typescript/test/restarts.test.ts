@@ -98,6 +98,22 @@ test(
   },
 );
 
+test("a truncation ends a running iterator, even if it is acknowledged at once", async (context) => {
+  const rounds = [...lostChain];
+  const { client } = createClient([await startMockNode(context, rounds)], {
+    now: () => getItem(rounds, -1).timestamp_ms,
+    onTruncation: ({ restart }) => {
+      client.acknowledgeTruncation(restart);
+    },
+  });
+  const range = ["OLD-USD", getTimeMs(2), getTimeMs(5)] as const;
+  const iterators = [client.readPriceHistory(...range), client.readCandles(...range, genesis.periodMs)];
+  for (const iterator of iterators) assert.equal((await iterator.next()).done, false);
+  rounds.splice(0, Infinity, ...restartedChain);
+  await client.getLatestRound();
+  for (const iterator of iterators) await assert.rejects(iterator.next(), truncation);
+});
+
 test("a round outside the chain is refused without an alarm", async (context) => {
   const urls = [await startMockNode(context, lostChain), await startMockNode(context, restartedChain)];
   await assert.rejects((await resumeClient(context, restartedChain, urls)).getRound(4), { code: "unknown" });

@@ -4,7 +4,14 @@ import type { Round } from "../src/chain/schema.js";
 import type { OracleClient } from "../src/index.js";
 import { extendChain, genesis, round3, round6, round7, round8, setClock, thirdCommittee, validChain } from "./support/chain.js";
 import { collectAll } from "./support/collect.js";
-import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
+import {
+  createCheckpoint,
+  createClient,
+  type MockOptions,
+  refuseRequests,
+  sendError,
+  startMockNode,
+} from "./support/mock-node.js";
 
 const getResult = (round: Round) => round.prices.find(({ pair }) => pair === "BTC-USD");
 const getPrice = (round: Round) => ({ price: getResult(round)?.price, round: round.round });
@@ -13,6 +20,14 @@ const [fromMs, toMs] = [round3.timestamp_ms, round8.timestamp_ms];
 const servePages = (route: string, getPage: (fromMs: number) => object): MockOptions => ({
   intercept: ({ pathname, searchParams }, response) =>
     pathname === `/v1/${route}/BTC-USD` && Boolean(response.end(JSON.stringify(getPage(Number(searchParams.get("from_ms")))))),
+});
+
+/** Also claims to lack the start of every time range, so that a client needs the claimed candles. */
+const serveOnlyCandles = (page: object): MockOptions => ({
+  intercept: (url, response) =>
+    [servePages("candles", () => page), refuseRequests(/^\/v1\/rounds\?.*from_ms=/, 410, "pruned")].some((options) =>
+      options.intercept?.(url, response),
+    ),
 });
 
 function createCandle(round: Round, value = getPrice(round)) {
@@ -31,11 +46,7 @@ function createCandle(round: Round, value = getPrice(round)) {
 test("a forged candle fails over to the next endpoint", async (context) => {
   const intervalMs = round6.timestamp_ms - fromMs;
   const candle = createCandle(round3);
-  const honest = await startMockNode(
-    context,
-    validChain,
-    servePages("candles", () => ({ candles: [candle], reaches_end: true })),
-  );
+  const honest = await startMockNode(context, validChain, serveOnlyCandles({ candles: [candle], reaches_end: true }));
   const forgeries = {
     "another price": { candles: [createCandle(round3, { price: "12345", round: 3 })] },
     "a round after the interval": { candles: [createCandle(round6)] },
@@ -48,11 +59,7 @@ test("a forged candle fails over to the next endpoint", async (context) => {
   };
   for (const [name, page] of Object.entries(forgeries)) {
     const { client, errors } = createClient([
-      await startMockNode(
-        context,
-        validChain,
-        servePages("candles", () => ({ ...page, reaches_end: true })),
-      ),
+      await startMockNode(context, validChain, serveOnlyCandles({ ...page, reaches_end: true })),
       honest,
     ]);
     const candles = await collectAll(client.readCandles("btc/usd", fromMs, fromMs + intervalMs, intervalMs));
@@ -64,10 +71,21 @@ test("a forged candle fails over to the next endpoint", async (context) => {
     );
     assert.deepEqual(
       errors.map(({ code }) => code),
-      ["unverifiable"],
+      ["pruned", "pruned", "unverifiable"],
       name,
     );
   }
+});
+
+test("an endpoint cannot hide the extremes or gaps of a complete candle", async (context) => {
+  const page = { candles: [{ ...createCandle(round6), gaps: {} }], reaches_end: true };
+  const readCandles = async (options: MockOptions) => {
+    const { client } = createClient([await startMockNode(context, validChain, options)]);
+    const candles = await collectAll(client.readCandles("BTC-USD", fromMs, toMs, toMs - fromMs));
+    return candles.map(({ low, high, gaps, isComplete }) => [low?.round, high?.round, gaps.skipped, isComplete]);
+  };
+  assert.deepEqual(await readCandles(servePages("candles", () => page)), [[3, 7, 2, true]]);
+  assert.deepEqual(await readCandles(serveOnlyCandles(page)), [[6, 6, 0, false]]);
 });
 
 test("history by time has the listed rounds from its start, without its end, and up to the latest round", async (context) => {
@@ -168,6 +186,9 @@ function serveRanges(rounds: Round[], firstRound = 0): MockOptions {
   return {
     intercept: ({ pathname, searchParams: query }, response) => {
       const [, , route, pair] = pathname.split("/");
+      const rangeStartMs = Number(query.get("from_ms") ?? Infinity);
+      const lacksStart = rounds.some(({ round, timestamp_ms }) => round < firstRound && timestamp_ms >= rangeStartMs);
+      if (route === "rounds" && lacksStart) return sendError(response, 410, "pruned");
       if (route !== "series" && route !== "candles") return false;
       if (pair !== "BTC-USD") return sendError(response, 404, "unknown_pair");
       const [from = 0, to = 0, intervalMs = 0] = ["from_ms", "to_ms", "interval_ms"].map((name) => Number(query.get(name)));

@@ -56,7 +56,6 @@ export interface Candle {
   readonly high: CandlePrice | undefined;
   readonly low: CandlePrice | undefined;
   readonly close: CandlePrice | undefined;
-  /** The counts of rounds are never verified. */
   readonly pricedCount: number;
   readonly gaps: { readonly noPrice: number; readonly notListed: number; readonly skipped: number; readonly hasUnknown: boolean };
   /** False while the interval is open, or if every endpoint lacks some of its rounds or certificates. */

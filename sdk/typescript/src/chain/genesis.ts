@@ -64,6 +64,11 @@ export class Genesis {
     return this.#document.genesis_time_ms + round * this.periodMs;
   }
 
+  /** Returns the newest round whose sample time is at most `timeMs`, or 0. */
+  getRoundAt(timeMs: number): number {
+    return Math.floor(Math.max(0, timeMs - this.#document.genesis_time_ms) / this.periodMs);
+  }
+
   isInFuture(round: number, nowMs: number): boolean {
     return this.getSampleTimeMs(round) - nowMs > this.maxLeadMs;
   }

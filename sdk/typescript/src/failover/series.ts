@@ -57,8 +57,12 @@ const readLatestRound = (reader: Reader, pairs: string[], signal: Signal) =>
     throw error;
   });
 
+/** Returns the failure of each endpoint, if `error` combines them. */
+export const listCauses = (error: unknown) =>
+  error instanceof EndpointError && error.cause instanceof AggregateError ? (error.cause.errors as unknown[]) : [];
+
 /** Throws NotListedError if the committees show that `pair` has never been listed. */
-async function checkListed(reader: Reader, pair: string, signal: Signal): Promise<void> {
+export async function checkListed(reader: Reader, pair: string, signal: Signal): Promise<void> {
   const { trust, probePairs } = reader.verifier;
   if (trust.wasListed(pair, trust.newestRound)) return;
   const { round } = await readLatestRound(reader, probePairs, signal);
@@ -70,7 +74,7 @@ async function checkListed(reader: Reader, pair: string, signal: Signal): Promis
  * The one rule for the end of a range: it ends without an error only at a later round, or at a current latest round.
  * That round is not current if it is stale, or if the range has ended and its next round is overdue.
  */
-async function* iterateRange<Item>(
+export async function* iterateRange<Item>(
   reader: Reader,
   { pair, toMs }: PairWindow,
   signal: Signal,
@@ -87,19 +91,22 @@ async function* iterateRange<Item>(
       endError = new NotPublishedError(`round ${newest.round + 1} is overdue, so the range is not final`);
   }
 
+  // Items that were yielded or read ahead may belong to dropped rounds, even if the truncation is acknowledged.
+  const { lastTruncation } = trust;
   let isEmpty = true;
   try {
     for await (const item of iterateItems(newest)) {
+      trust.checkNoTruncationSince(lastTruncation);
       isEmpty = false;
       yield item;
     }
   } catch (error) {
+    if (error instanceof EndpointError) trust.checkNoTruncationSince(lastTruncation);
     // An endpoint's refusal of the pair is unsigned.
-    const causes =
-      error instanceof EndpointError && error.cause instanceof AggregateError ? (error.cause.errors as unknown[]) : [];
-    if (causes.some((cause) => hasApiCode(cause, "unknown_pair"))) await checkListed(reader, pair, signal);
+    if (listCauses(error).some((cause) => hasApiCode(cause, "unknown_pair"))) await checkListed(reader, pair, signal);
     throw error;
   }
+  trust.checkNoTruncationSince(lastTruncation);
   if (isEmpty) await checkListed(reader, pair, signal);
   if (endError !== undefined) throw endError;
 }
@@ -112,7 +119,7 @@ const createShortListError = ({ round }: Header) =>
  * Yields the items of each page, which may each come from another endpoint. No page crosses a multiple of `spanMs` after the start,
  * so that it can read MAX_PAGES_AHEAD of them at once.
  */
-async function* iteratePages<Item>(
+export async function* iteratePages<Item>(
   reader: Reader,
   window: PairWindow,
   signal: Signal,
@@ -164,7 +171,7 @@ function checkContinuation(nextFromMs: number | undefined, endMs: number, { from
 }
 
 /** An endpoint must have the rounds up to `newest`. */
-interface CandleQuery {
+export interface CandleQuery {
   intervalMs: number;
   newest: Header;
 }
@@ -228,7 +235,13 @@ function mergeCandlePages(shorter: Page<Candle>, longer: Page<Candle>): Page<Can
 }
 
 /** Returns an incomplete candle of a closed interval only if no endpoint supplies a complete one within half a request timeout. */
-async function readCandlePage(reader: Reader, window: PairWindow, query: CandleQuery, needsProofs: boolean, signal: Signal) {
+export async function readCandlePage(
+  reader: Reader,
+  window: PairWindow,
+  query: CandleQuery,
+  needsProofs: boolean,
+  signal: Signal,
+) {
   const { verifier } = reader;
   const lacksRounds = ({ isComplete, startMs }: Candle) =>
     !isComplete && Math.min(startMs + query.intervalMs, window.toMs) <= query.newest.timestamp_ms + 1;
@@ -256,10 +269,10 @@ async function readCandlePage(reader: Reader, window: PairWindow, query: CandleQ
   }
 }
 
-export const iterateCandles = (reader: Reader, window: PairWindow, intervalMs: number, needsProofs: boolean, signal: Signal) =>
+export const iterateUnverifiedCandles = (reader: Reader, window: PairWindow, intervalMs: number, signal: Signal) =>
   iterateRange(reader, window, signal, (newest) =>
     iteratePages(reader, window, signal, (rest, pageSignal) =>
-      readCandlePage(reader, rest, { intervalMs, newest }, needsProofs, pageSignal),
+      readCandlePage(reader, rest, { intervalMs, newest }, false, pageSignal),
     ),
   );
 
@@ -294,7 +307,7 @@ async function fetchSeriesPage(
 }
 
 /** A span has slightly fewer periods than a page has rounds, because timestamps vary. */
-const computeSpanMs = ({ genesis }: Verifier, pageLength: number) => (pageLength - pageLength / 100) * genesis.periodMs;
+export const computeSpanMs = ({ genesis }: Verifier, pageLength: number) => (pageLength - pageLength / 100) * genesis.periodMs;
 
 /** Yields the results of `window` up to the newest round, from pages of at most `pageLength` rounds. */
 function iterateResults(

@@ -3,7 +3,7 @@ import { json } from "node:stream/consumers";
 import { EndpointError, OracleClient, OracleError, StaleError } from "@pico-markets/oracle";
 
 /**
- * @typedef {{kind: string, value: number}} Question
+ * @typedef {{kind: string, value: number, from_ms: number, to_ms: number}} Question
  * @typedef {{genesis: unknown, checkpoint: unknown, url: string, now_ms: number, questions: Question[]}} TestCase
  */
 
@@ -14,6 +14,17 @@ function readPrice(client, { kind, value }) {
   if (kind === "latest") return client.getPrice(PAIR);
   if (kind === "round") return client.getPriceAt(PAIR, value);
   return kind === "time" ? client.getPriceAtTime(PAIR, value) : client.getLastPrice(PAIR);
+}
+
+/** @param {OracleClient} client @param {Question} question */
+async function formatCandles(client, { value, from_ms, to_ms }) {
+  let text = "";
+  for await (const candle of client.readCandles(PAIR, from_ms, to_ms, value)) {
+    const rounds = [candle.open, candle.high, candle.low, candle.close].map((price) => price?.round ?? 0);
+    const { noPrice, notListed, skipped, hasUnknown } = candle.gaps;
+    text += `${[candle.startMs, ...rounds, candle.pricedCount, noPrice, notListed, skipped, hasUnknown, candle.isComplete].join(" ")}\n`;
+  }
+  return text;
 }
 
 /** @param {unknown} error */
@@ -34,7 +45,9 @@ async function answerCase({ genesis, checkpoint, url, now_ms, questions }) {
   });
   const answers = [];
   for (const question of questions) {
-    const answer = await readPrice(client, question).then(({ round }) => String(round), formatError);
+    const answer = await (question.kind === "candles"
+      ? formatCandles(client, question)
+      : readPrice(client, question).then(({ round }) => String(round), formatError));
     const truncation = client.getTruncation();
     if (truncation === undefined) answers.push(answer);
     else {
