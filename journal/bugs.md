@@ -36,8 +36,7 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [KP21](bugs/KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. A member on 1 Mbit/s receives a missed round from most of its peers. Faulty members can cause repeated builds of a block, and with packet loss sometimes fail an honest leader. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/protocol/scenarios`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/protocol/scenarios/sync`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/protocol/scenarios/sync`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`) (`cmd/oracle-sim`) |
 | [OP301](costs-of-a-start.md) | The documented rolling restart unprices pairs, so its test can fail intermittently (RV12) | partly fixed. With `oracle ok-to-stop`, no pair lost its bounds in 136 rounds at 4,000 pairs, but up to 74 thin pairs lost their firm price. That loss is [an assumption](review-unlinked-rounds.md#the-proof-for-op301) while the member is absent. Its warm-up of up to 10 s prolongs it. In one of 99 small runs, one pair had no price for a round, which is not traced and did not recur in 350. | `TestRollingRestartAndHostMoveLoseNoRoundAndNoPrice` (`test`), `TestFirmPriceThatNeedsOneMemberIsLostWithItsReport` (`chain`) |
 | [OP423](proposals-through-the-network.md#removals-beside-other-changes) | A removal that gets its quorum while another change is pending takes effect one epoch later (also KN21) | partly fixed. A listing is pending only in the last tenth of an epoch, also if it is approved as a file. A change of members can be pending for the whole epoch. | `TestListingThatIsApprovedAsAFileLeavesTheHandoverToARemoval`, and `TestRemovalIsApprovedBesideAPendingListing`, which asserts today's behavior (`internal/proposals`) |
-| [OP941](bugs/OP941-socket-stays-non-blocking.md) | A node makes a socket non-blocking that it shares with its parent | open | expected failure: `TestKnownSocketOfTheParentProcessStaysNonBlocking` (`internal/support/logqueue`) |
-| [ST942](bugs/ST942-slow-subscribers-delay-resumed-streams.md) | With thousands of pairs, slow subscribers delay a stream that resumes | open | expected failure: `TestKnownSlowSubscribersAtRecentRoundsDelayAResumedOne` (`internal/api`) |
+| [ST942](bugs/ST942-slow-subscribers-delay-resumed-streams.md) | With thousands of pairs, slow subscribers delay a stream that resumes | partly fixed. It remains for a resumed stream of whole JSON rounds | expected failure: `TestKnownSlowSubscribersAtRecentRoundsDelayAResumedOne` (`internal/api`) |
 | [SO83](bugs/SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | open. Beside a noisy vendor, 227 of 260 reports are not firm in a calm market, and 125 of 130 in a trend. | `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
 | [SO92](bugs/SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | open. 9 of 15 reports are not firm. | `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
 | [SO134](bugs/SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | open. None of 16 reports is firm. | `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
@@ -53,7 +52,6 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | partly fixed. A reachable gateway or non-member now prevents it. Without one, an unreviewed proof says that no rule keeps both Agreement and Deadline | `TestGatewayKeepsOldDisksWithSlowClocksFromSigningARoundAgain` (`internal/protocol/replica`), and the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | partly fixed. It remains at the first start after an upgrade from 0.3.0, and probably after several lost logs within 34 s. Those have no expected failure | `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`) |
-| [DA600](bugs/DA600-dashboard.md) | The dashboard showed an outdated open candle in a halt, and has smaller faults (DA602 to DA606) | partly fixed. DA603, DA604 and two parts of DA606 remain | `sdk/typescript/test/dashboard/missing-data.test.ts`, with expected failures for DA603, DA604 and DA606 |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check obeys a ban, but keeps `min_interval` apart from the running feed. | `TestKnownProbeIgnoresTheMinIntervalOfTheRunningFeed` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
 | [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | open. Dating quotes by the members' clock was not built. It would help a single slow member, but not if most of the weight is slow. | the expected failure `TestKnownAmbiguousInputsSetAWrongPrice` (`internal/feed`) |
@@ -68,7 +66,6 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [CL70](bugs/CL70-proxy-hides-branch.md) | Behind a proxy, a read by round moved a client to the other branch | partly fixed. In format 2, each answer is proven against the checkpoint. Format 1 has no such proof. | `TestOtherBranchServesNoRoundBeforeTheCheckpoint` (`client`), `TestOtherBranchServesNoRoundAfterTheCheckpoint` (`client`) |
 | [CL205](bugs/CL205-http2-couples-history-and-latest.md) | Over HTTP/2, reads of history stopped reads of the latest price | partly fixed. At most 4 lists run at once, and on a link that is too slow for those, a latest read can still time out. | `TestHistoryOnASaturatedLinkStopsNoLatestRead` (`client`) |
 | [KN7](bugs/KN7-firm-reports-over-50-bps.md) | Firm reports are over 50 bps off without a vendor fault | open. The true price of a thin pair jumps after the final poll, which only a later poll or a stream can show. That also caused 3 of 280,000 certified prices. | None |
-| [KN13](bugs/KN13-candle-extremes-are-unproven.md) | An endpoint can hide a verified candle's true extremes and gaps | open | None |
 | [KN15](bugs/KN15-adapters-never-read-a-live-vendor.md) | No adapter has read a live vendor | open | None |
 | [KN20](bugs/KN20-liveness-of-restarts.md) | Restarts are slow beside faulty members, and probably have more liveness defects | open | None |
 | [KN22](bugs/KN22-untested-overload-and-blocked-panic.md) | A panic can block on a full standard error, and some overloads are untested | partly fixed. It remains for a pipe that the process may not open again, and for a file on a hung disk. Three overloads are untested. | `TestPanicEndsTheProcessWhileNothingReadsItsStandardError`, `TestLogStillWaitsForASlowReaderOfTheStandardError` (`internal/support/logqueue`) |
@@ -113,6 +110,11 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CL1120](bugs/CL1120-view-never-passes-many-handovers.md) | A Go view never got a round after many handovers on a distant link | fixed | `TestSubscriptionPassesMoreHandoversThanFitInOneTimeout` (`client`) |
+| [CL1040](bugs/CL1040-iterators-join-two-branches.md) | Iterators joined the rounds from before and after a truncation | fixed | `TestIteratorEndsAtATruncationThatIsAcknowledgedDuringItsLoop` (`client`) |
+| [OP941](bugs/OP941-socket-stays-non-blocking.md) | A node made a socket non-blocking that it shared with its parent | fixed | `TestSocketOfTheParentProcessStaysBlockingAndGetsThePanic` (`internal/support/logqueue`) |
+| [DA600](bugs/DA600-dashboard.md) | The dashboard showed an outdated open candle in a halt, and had smaller faults (DA602 to DA606) | fixed | `sdk/typescript/test/dashboard/missing-data.test.ts` |
+| [KN13](bugs/KN13-candle-extremes-are-unproven.md) | An endpoint could hide a verified candle's true extremes and gaps | fixed | `TestEndpointCannotHideTheExtremesOrGapsOfACompleteCandle` (`client`) |
 | [SC932](bugs/SC932-distant-stream-is-late.md) | A timely stream without timestamps is late if its round trip exceeds 400 ms | fixed | `TestDistantStreamWithoutTimestampsIsTimely` (`internal/feed`) |
 | [SO931](bugs/SO931-two-wrong-vendors-look-dispersed.md) | Two of three vendors that are wrong in different pairs remove all firm prices | fixed | `TestTwoVendorsThatStayWrongInDifferentPairsShowNoDispersion` (`internal/feed`) |
 | [SO281](bugs/SO281-same-dispersed-vendors.md) | Dispersed venues gave a firm price 62 bps off | fixed | `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestTwoOfThreeVendorsShowADispersion`, `TestBoundsReachTheMarketFromTheEdgeOfADispersion` (`internal/feed`) |
