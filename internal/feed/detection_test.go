@@ -13,6 +13,7 @@ import (
 )
 
 func TestStalenessDetectionAndFalseAbstentions(t *testing.T) {
+	t.Parallel()
 	for _, period := range []time.Duration{time.Second, 30 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			detection := measureDetection(t, period)

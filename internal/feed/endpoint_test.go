@@ -27,6 +27,7 @@ func fetchOnce(t *testing.T, source SourceConfig, handler http.HandlerFunc) ([]b
 	server := httptest.NewServer(handler)
 	defer server.Close()
 	source.Name, source.URL = "a", server.URL+"/quotes?all=1"
+	source.Timeout.Duration = time.Hour
 	f, err := New(Config{Sources: []SourceConfig{source}}, Options{Period: time.Second})
 	require.NoError(t, err)
 	return f.sources[0].endpoint.fetchBody(t.Context())

@@ -41,6 +41,7 @@ func measureGap(f *feed.Feed, pairs []string, expectedCount int, duration time.D
 }
 
 func TestRenewalWithUnlistedSymbolsKeepsTheListedQuotes(t *testing.T) {
+	t.Parallel()
 	for _, protocol := range []string{"binance", "bybit", "coinbase", "kraken", "okx"} {
 		for _, cause := range []string{"added_pair", "hourly_retry"} {
 			t.Run(protocol+"/"+cause, func(t *testing.T) {
@@ -81,6 +82,7 @@ func TestSlowReplacementConnectionDoesNotExpireTheHealthyOne(t *testing.T) {
 }
 
 func TestInvalidLevelInOneCoinbaseSnapshotWithdrawsOnlyThatProduct(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		pairs, _ := generatePairs(200, 0)
 		exchange := &mockExchange{
@@ -97,6 +99,7 @@ func TestInvalidLevelInOneCoinbaseSnapshotWithdrawsOnlyThatProduct(t *testing.T)
 }
 
 func TestUnansweredSubscriptionRequestIsRepeated(t *testing.T) {
+	t.Parallel()
 	for _, protocol := range []string{"bybit", "coinbase", "kraken", "okx"} {
 		t.Run(protocol, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

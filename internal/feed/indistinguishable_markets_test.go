@@ -178,6 +178,7 @@ func TestVendorThatIsWrongFromTheStartEqualsFrozenReplicas(t *testing.T) {
 
 // KE22. Two books are 140 bps wide.
 func TestOnlyNarrowBookEqualsAWrongVendorInsideWideBooks(t *testing.T) {
+	t.Parallel()
 	wide := modeledVendor{scriptedVendor: newPhasedVendor("X-USD", sidesPhase{0, 99.3, 100.7})}
 	newModel := func(price float64) marketModel {
 		narrow := modeledVendor{scriptedVendor: newTrackingVendor(newConstantPath(100), getBusyOrderTime), isWrong: price != 100}
@@ -189,6 +190,7 @@ func TestOnlyNarrowBookEqualsAWrongVendorInsideWideBooks(t *testing.T) {
 
 // KE22. Two books have had no order for 5 minutes.
 func TestOnlyBookWithRecentOrdersEqualsAWrongVendorBesideFrozenOnes(t *testing.T) {
+	t.Parallel()
 	calm := newConstantPath(100)
 	busy := newTrackingVendor(calm, getBusyOrderTime)
 	status := requireIndistinguishable(t, 6*time.Minute, newQuietModel(calm, getSingleOrderTime, 0, modeledVendor{scriptedVendor: busy}),

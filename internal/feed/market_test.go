@@ -67,6 +67,7 @@ func (m *marketTest) requireRoundOrBounds(t *testing.T, mayBeUncertain func(inde
 }
 
 func TestPairsFrozenAtEveryVendorAreAbstainedWithinAPeriod(t *testing.T) {
+	t.Parallel()
 	for validatorIndex, period := range feed.TestPeriods {
 		synctest.Test(t, func(t *testing.T) {
 			// The second sample is 1 ms more than 4/5 of a period into the freeze.
@@ -87,6 +88,7 @@ func TestPairsFrozenAtEveryVendorAreAbstainedWithinAPeriod(t *testing.T) {
 }
 
 func TestCrashAndDepegAreReportedInTheNextRound(t *testing.T) {
+	t.Parallel()
 	for validatorIndex, period := range feed.TestPeriods {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now().Add(2*period - 250*time.Millisecond)
@@ -122,6 +124,7 @@ func (m *marketTest) listPairsWithoutFinalOrders(wrongVendor int) (indexes []int
 }
 
 func TestOneFaultyVendorDoesNotMoveTheReport(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []market.Fault{
 		{Kind: market.KindVendorOutage, Mode: market.ModeError},
 		{Kind: market.KindVendorOutage, Mode: market.ModeHang},

@@ -70,6 +70,7 @@ func createFreezeAndMove(start time.Time, vendors []int) []market.Fault {
 }
 
 func TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced(t *testing.T) {
+	t.Parallel()
 	forEachOnset(t, func(t *testing.T, period, onsetLead time.Duration) {
 		prices, truths := sampleOnset(t, period, onsetLead, createBias)
 		for index, price := range prices {
@@ -79,6 +80,7 @@ func TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced(t *testing.T) {
 }
 
 func TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing(t *testing.T) {
+	t.Parallel()
 	forEachOnset(t, func(t *testing.T, period, onsetLead time.Duration) {
 		prices, _ := sampleOnset(t, period, onsetLead, createFreezeAndMove)
 		for index, price := range prices {
@@ -89,6 +91,7 @@ func TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing(t *testing.T) {
 
 // Both cases show one change of each of four vendors between the last two polls, and a step of the fifth.
 func TestKnownBiasThatBeginsBeforeTheFinalPollUnpricesARound(t *testing.T) {
+	t.Parallel()
 	const period, onsetLead = 30 * time.Second, 700 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		prices, _ := sampleOnset(t, period, onsetLead, createFreezeAndMove)

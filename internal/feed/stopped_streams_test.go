@@ -67,6 +67,7 @@ func TestSilentStreamsAreTimelyAtAnnouncedAndOtherSamples(t *testing.T) {
 }
 
 func TestThinBooksDoNotOutvoteACrash(t *testing.T) {
+	t.Parallel()
 	for _, thinCount := range []int{2, 3, 4} {
 		t.Run(fmt.Sprint(thinCount, "_thin_books"), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -81,6 +82,7 @@ func TestThinBooksDoNotOutvoteACrash(t *testing.T) {
 }
 
 func TestUnchangedBooksDoNotSetTheMedianAgainstTheOnlyMovingOne(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		requireCorrectOrUnpriced(t, 99.25, collectPricesAfterEvent(t, 130,
 			newMovingExchange("binance", 99.25), newStoppedExchange("kraken", 45*time.Second),
@@ -89,6 +91,7 @@ func TestUnchangedBooksDoNotSetTheMedianAgainstTheOnlyMovingOne(t *testing.T) {
 }
 
 func TestQuietPairThatFreezesEverywhereIsUnpricedWithinThreeMinutes(t *testing.T) {
+	t.Parallel()
 	for _, changeInterval := range []time.Duration{10 * time.Second, 20 * time.Second, 45 * time.Second} {
 		t.Run(changeInterval.String(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -86,6 +86,7 @@ func inspectQuietPairAfterEvent(t *testing.T, vendors ...vendorMove) feed.PairSt
 // In every case the first vendor moves X-USD, and the four others have not changed it since. Whatever the busy pairs show,
 // that move may be real.
 func TestQuietBooksDoNotOutvoteAVendorThatIsWrongOnOtherPairs(t *testing.T) {
+	t.Parallel()
 	lowVendor := vendorMove{busyPrice: 97, quietPrice: 97, movedCount: busyPairCount}
 	follower := vendorMove{busyPrice: 97, movedCount: busyPairCount}
 	frozen := vendorMove{isFrozen: true}
@@ -108,6 +109,7 @@ func TestQuietBooksDoNotOutvoteAVendorThatIsWrongOnOtherPairs(t *testing.T) {
 
 // The outlier may be a real gap beside two frozen books.
 func TestBoundsOfAQuietPairCoverAWildOutlier(t *testing.T) {
+	t.Parallel()
 	for _, quietPrice := range []float64{0.1, 20, 1e6} {
 		synctest.Test(t, func(t *testing.T) {
 			wild := vendorMove{busyPrice: 0.1, quietPrice: quietPrice, movedCount: 9}

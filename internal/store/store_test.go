@@ -125,7 +125,7 @@ func TestLastPricedFollowsPairsAcrossAHandover(t *testing.T) {
 func TestReadersSeeEveryRoundInOrder(t *testing.T) {
 	f := newFixture(t)
 	generator := newRoundGenerator(f.Builder)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var readers errgroup.Group
 	for range 4 {

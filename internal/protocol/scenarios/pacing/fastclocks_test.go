@@ -36,6 +36,7 @@ func TestSelectiveTicksSkipNoRoundAtShortPeriods(t *testing.T) {
 	for _, shortPeriod := range []time.Duration{3 * time.Second, 10 * time.Second} {
 		for seed := range seedCount {
 			t.Run(fmt.Sprintf("period %v seed %d", shortPeriod, seed), func(t *testing.T) {
+				t.Parallel()
 				result := scenarios.RunAttack(t, newShortPeriodAttack(shortPeriod, seed))
 
 				// The fast clocks are past round 1 when the network starts.

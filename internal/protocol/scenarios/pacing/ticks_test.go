@@ -36,6 +36,7 @@ func TestSelectiveTicksSkipNoRoundWithClocks15SecondsOff(t *testing.T) {
 		}
 
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
 			result := scenarios.RunAttack(t, config)
 			for round := uint64(1); round <= config.Rounds; round++ {
 				require.NotNil(t, result.FindRound(round), "round %d is skipped", round)

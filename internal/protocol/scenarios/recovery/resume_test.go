@@ -98,6 +98,7 @@ func TestOutageAroundAHandoverEndsWithClocks15SecondsOff(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
 			config := newRandomOutage(seed)
 			result := scenarios.RunAttack(t, config)
 			require.Equal(t, result.Committees[1].Hash(), result.Rounds[len(result.Rounds)-1].Round.Header.CommitteeHash)

@@ -104,6 +104,7 @@ func TestFaultyAggregatorsFailNoHonestLeader(t *testing.T) {
 	}
 	for _, attack := range listAggregatorAttacks(informedCounts...) {
 		t.Run(attack.String(), func(t *testing.T) {
+			t.Parallel()
 			config, s := attack.newConfig()
 			config.MaxClockOffset = scenarios.Period / 2
 
