@@ -1,5 +1,5 @@
 .PHONY: build test test-heavy long accuracy faultproxy faultproxy-typescript deadlines operations baseline race race-heavy race-client race-feed lab lab-upgrade upgrade lint model mutate typescript generate clean
-.PHONY: test-light compile-tests package test-package relay contract-tools test-contracts devnet-evm
+.PHONY: compile-tests package test-package relay contract-tools test-contracts devnet-evm
 
 build:
 	go build -o bin/ ./cmd/... ./examples/liquidator ./check/cmd/oracle-check
@@ -15,10 +15,6 @@ HEAVY_PACKAGES = ./chain/... ./internal/store/... ./internal/protocol/consensus 
 # `make test` takes these results from Go's cache afterwards, so its tests of real processes have the machine to themselves.
 test-heavy:
 	go test $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES) -timeout 60m
-
-# The packages that `make test-heavy long accuracy` leaves out. Tests of real processes then have the machine to themselves.
-test-light:
-	go test $(filter-out $(shell go list $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES)),$(shell go list ./...))
 
 # The exhaustive search of the voting rules, and every scripted attack.
 long:
