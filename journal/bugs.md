@@ -115,6 +115,8 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [OP941](bugs/OP941-socket-stays-non-blocking.md) | A node made a socket non-blocking that it shared with its parent | fixed | `TestSocketOfTheParentProcessStaysBlockingAndGetsThePanic` (`internal/support/logqueue`) |
 | [DA600](bugs/DA600-dashboard.md) | The dashboard showed an outdated open candle in a halt, and had smaller faults (DA602 to DA606) | fixed | `sdk/typescript/test/dashboard/missing-data.test.ts` |
 | [KN13](bugs/KN13-candle-extremes-are-unproven.md) | An endpoint could hide a verified candle's true extremes and gaps | fixed | `TestEndpointCannotHideTheExtremesOrGapsOfACompleteCandle` (`client`) |
+| [CO1104](bugs/CO1104-standby-cannot-take-the-session-back.md) | A cut-off standby kept the session while the quorum needed its member | fixed | `TestStandbyOfANeededMemberReplacesAnUnhealthyNode` (`internal/node`) |
+| [CO1103](bugs/CO1103-standby-is-behind-the-log.md) | A failover during a round halted the chain | fixed | `TestNextActiveNodeGetsTheRoundThatOnlyItsPredecessorHas` (`internal/node`) |
 | [SC932](bugs/SC932-distant-stream-is-late.md) | A timely stream without timestamps is late if its round trip exceeds 400 ms | fixed | `TestDistantStreamWithoutTimestampsIsTimely` (`internal/feed`) |
 | [SO931](bugs/SO931-two-wrong-vendors-look-dispersed.md) | Two of three vendors that are wrong in different pairs remove all firm prices | fixed | `TestTwoVendorsThatStayWrongInDifferentPairsShowNoDispersion` (`internal/feed`) |
 | [SO281](bugs/SO281-same-dispersed-vendors.md) | Dispersed venues gave a firm price 62 bps off | fixed | `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestTwoOfThreeVendorsShowADispersion`, `TestBoundsReachTheMarketFromTheEdgeOfADispersion` (`internal/feed`) |

@@ -178,7 +178,13 @@ func (d *driver) writeOutput(output *replica.Output) error {
 	if err := d.storeChain(output); err != nil {
 		return err
 	}
+	if err := d.checkLoggedRound(); err != nil {
+		return err
+	}
 	records := d.packRecords(output.Records)
+	if output.ResetLog {
+		records = d.appendRoundRecord(records)
+	}
 	if output.ExpectedTranscript != nil {
 		d.transcripts.startWrite(output.ExpectedTranscript, d.frozenReveals)
 	}

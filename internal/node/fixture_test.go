@@ -163,6 +163,14 @@ func newMemberFixture(t testing.TB, builder *chaintest.Builder, id int) *fixture
 
 // start runs the node and connects a peer to it.
 func (f *fixture) start() {
+	f.startWithoutPeer()
+	f.peer, _ = f.startPeer(1, f.signOwnAddress())
+	f.waitUntil("connection", f.machine.check(func() bool {
+		return slices.Contains(f.machine.connected, peerKey) && f.peer.GetStats().ConnectedMembers == 1
+	}))
+}
+
+func (f *fixture) startWithoutPeer() {
 	machine := &scriptedMachine{status: replica.Status{State: replica.StateSyncing, Committee: f.home.Genesis.Committee}}
 	machine.emit(&replica.Output{Mesh: []chain.MemberKey{nodeKey, peerKey}})
 	ctx, stop := context.WithCancel(context.Background())
@@ -179,11 +187,6 @@ func (f *fixture) start() {
 	}()
 	f.t.Cleanup(func() { stop(); <-finished })
 	f.machine, f.stop, f.exited = machine, stop, exited
-
-	f.peer, _ = f.startPeer(1, f.signOwnAddress())
-	f.waitUntil("connection", machine.check(func() bool {
-		return slices.Contains(machine.connected, peerKey) && f.peer.GetStats().ConnectedMembers == 1
-	}))
 }
 
 func (f *fixture) shutDown() {

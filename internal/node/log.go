@@ -42,6 +42,8 @@ type logState struct {
 	recordBuffer []byte
 	// frozenReveals are those of the last large frozen set of a price height, or nil if they were not packed.
 	frozenReveals *revealset.Set
+	// loggedRound is the round in the signer's log while the store lacks its parent, or nil.
+	loggedRound *chain.Round
 }
 
 // restoreMachine creates the machine from the state on disk.
@@ -54,6 +56,10 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 		record, err := decodeRecord(encoded)
 		if err != nil {
 			return fmt.Errorf("write-ahead log record %d has a valid checksum and an unknown format: %w", index, err)
+		}
+		if round := record.GetRound(); round != nil {
+			d.restoreLoggedRound(round)
+			continue
 		}
 		config.Log = append(config.Log, record)
 	}

@@ -56,7 +56,7 @@ func alternateRoles(ctx context.Context, h *home.Home, current *atomic.Pointer[d
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // The stop has ended the session.
 		}
-		logger.Warn("this node is a standby", "reason", cause)
+		logger.Warn("this node is a standby", "reason", cmp.Or(cause, err))
 		if err := openNextTerm(h, current, nil); err != nil {
 			return err
 		}
@@ -156,7 +156,8 @@ func (d *driver) measureHealth() (health signer.Health) {
 	health.IsHealthy = !isStalled && !status.IsBehind && d.monitor.measureConnectivity().neededWeight == 0
 	isProbing := lease.StandbyNode != ""
 	if d.isStandby() {
-		health.IsHealthy = health.IsHealthy && status.IsRecovered
+		// A standby that starts while the quorum needs its member cannot recover, because that takes the answers of a quorum.
+		health.IsHealthy = health.IsHealthy && (status.IsRecovered || !status.IsFetching && now.Sub(d.origin) >= recoveryTimeout)
 		isProbing = lease.ActiveNode != "" && !lease.IsActiveHealthy
 	} else {
 		d.network.AnnounceStandby(lease.StandbyNode)

@@ -2273,6 +2273,7 @@ type Record struct {
 	//	*Record_Ballot
 	//	*Record_BaseVotes
 	//	*Record_PassedHeights
+	//	*Record_Round
 	Body isRecord_Body `protobuf_oneof:"body"`
 	// Only on disk: the entries of frozen, in the form of package revealset. frozen then has none.
 	PackedEntries []byte `protobuf:"bytes,9,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
@@ -2405,6 +2406,15 @@ func (x *Record) GetPassedHeights() *PassedHeights {
 	return nil
 }
 
+func (x *Record) GetRound() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Record_Round); ok {
+			return x.Round
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetPackedEntries() []byte {
 	if x != nil {
 		return x.PackedEntries
@@ -2457,6 +2467,11 @@ type Record_PassedHeights struct {
 	PassedHeights *PassedHeights `protobuf:"bytes,11,opt,name=passed_heights,json=passedHeights,proto3,oneof"`
 }
 
+type Record_Round struct {
+	// Only at a separate signer: the newest certified chain.Round of the node that has replaced the log. The machine does not get it.
+	Round []byte `protobuf:"bytes,12,opt,name=round,proto3,oneof"`
+}
+
 func (*Record_Start) isRecord_Body() {}
 
 func (*Record_OwnCommit) isRecord_Body() {}
@@ -2474,6 +2489,8 @@ func (*Record_Ballot) isRecord_Body() {}
 func (*Record_BaseVotes) isRecord_Body() {}
 
 func (*Record_PassedHeights) isRecord_Body() {}
+
+func (*Record_Round) isRecord_Body() {}
 
 // BaseVotes is what a member's intact log held at the height of an uncertified base.
 type BaseVotes struct {
@@ -3018,7 +3035,7 @@ const file_wire_proto_rawDesc = "" +
 	"\tsuccessor\x18\x04 \x01(\fR\tsuccessor\x12\x1e\n" +
 	"\n" +
 	"transcript\x18\x05 \x01(\fR\n" +
-	"transcript\"\xc5\x04\n" +
+	"transcript\"\xdd\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x18.oracle.wire.v2.LogStartH\x00R\x05start\x12:\n" +
@@ -3032,7 +3049,8 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"base_votes\x18\n" +
 	" \x01(\v2\x19.oracle.wire.v2.BaseVotesH\x00R\tbaseVotes\x12F\n" +
-	"\x0epassed_heights\x18\v \x01(\v2\x1d.oracle.wire.v2.PassedHeightsH\x00R\rpassedHeights\x12%\n" +
+	"\x0epassed_heights\x18\v \x01(\v2\x1d.oracle.wire.v2.PassedHeightsH\x00R\rpassedHeights\x12\x16\n" +
+	"\x05round\x18\f \x01(\fH\x00R\x05round\x12%\n" +
 	"\x0epacked_entries\x18\t \x01(\fR\rpackedEntriesB\x06\n" +
 	"\x04body\"w\n" +
 	"\tBaseVotes\x12\x1f\n" +
@@ -3226,6 +3244,7 @@ func file_wire_proto_init() {
 		(*Record_Ballot)(nil),
 		(*Record_BaseVotes)(nil),
 		(*Record_PassedHeights)(nil),
+		(*Record_Round)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
