@@ -2,15 +2,18 @@ package reportcode
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const testSizeLimit = 128 << 10
@@ -57,6 +60,18 @@ func TestOrderBooksTakeUnderTenBitsPerPair(t *testing.T) {
 		sizes := checkRoundTrips(t, newBookMessages(pairCount, 5)...)
 		assert.Less(t, 8*slices.Max(sizes[1:]), 10*pairCount+8*100, "%d pairs", pairCount)
 	}
+}
+
+// The commits of the next round follow a reveal by about half of a period of 1 s.
+func TestKnownFirstRevealOfAConnectionFillsTheUplink(t *testing.T) {
+	const peerCount, byteTime = 119, 80 * time.Nanosecond // 100 Mbit/s.
+	uplinkTime := peerCount * byteTime * time.Duration(checkRoundTrips(t, newBookMessages(chain.MaxPairs, 1)...)[0])
+	var violation error
+	if uplinkTime > 500*time.Millisecond {
+		violation = fmt.Errorf("the first reveal takes %v of the uplink, expected at most 500ms", uplinkTime)
+	}
+	knownbug.ExpectFailure(t, "CO832", violation)
+	knownbug.ExpectAtMost(t, "CO832", "the uplink time of the first reveal", uplinkTime, 900*time.Millisecond)
 }
 
 func TestAnyBytesAndPairChangesRoundTrip(t *testing.T) {
