@@ -42,7 +42,7 @@ func (r *Replica) getPosition() position { return position{r.tip.Incarnation, r.
 // observeClock passes the wall clock to the fence, as round numbers.
 func (r *Replica) observeClock() {
 	r.fence.Observe(r.pacer.GetHorizon(r.wall), max(r.pacer.OwnTick(), r.restarts.requester.Requested))
-	if r.fence.Horizon() < r.fence.Limit() && r.isClockConfirmed() {
+	if r.fence.IsBeyondHorizon() && r.isClockConfirmed() {
 		r.fence.LowerLimit()
 	}
 }

@@ -14,8 +14,8 @@ type Fence struct {
 	key chain.MemberKey
 	// horizon is the highest round that may be signed now.
 	horizon uint64
-	// highestTick is the highest round that this process has ticked or requested.
-	highestTick uint64
+	// highestTick is the highest round that this process has ticked or requested, and currentTick the last one.
+	highestTick, currentTick uint64
 	startState
 	// saved is startState as of the last Save.
 	saved startState
@@ -71,12 +71,24 @@ func NewFence(key chain.MemberKey) *Fence { return &Fence{key: key} }
 
 // Observe takes in the current horizon, and a round that this process has ticked or requested.
 func (f *Fence) Observe(horizon, tick uint64) {
-	f.horizon = horizon
+	f.horizon, f.currentTick = horizon, tick
 	f.highestTick = max(f.highestTick, tick)
 }
 
+// IsBeyondHorizon reports whether the limit or a tick exceeds the horizon, as after a backward step of the clock.
+func (f *Fence) IsBeyondHorizon() bool { return max(f.limit, f.highestTick) > f.horizon }
+
 // LowerLimit follows a backward step of the clock, once a quorum's clocks confirm that it was a correction.
-func (f *Fence) LowerLimit() { f.limit = min(f.limit, f.horizon) }
+// It also lowers the later answers, which would otherwise fence each starting peer that needs them through its whole horizon.
+// They stay at least as high as those of a process that starts now.
+func (f *Fence) LowerLimit() {
+	f.limit = min(f.limit, f.horizon)
+	f.startHorizon, f.loggedBound = min(f.startHorizon, f.horizon), min(f.loggedBound, f.horizon)
+	f.highestTick = max(min(f.highestTick, f.horizon), f.currentTick)
+	if f.dueRound.Round > f.horizon {
+		f.dueRound = TickBound{Round: f.horizon}
+	}
+}
 
 // Start raises the fence to the horizon, and discards all answers. nonce must be unpredictable.
 // dueRound is the newest round that the own clock allows to tick.

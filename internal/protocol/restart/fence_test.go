@@ -91,6 +91,34 @@ func TestFenceFollowsTheCorrectionOfAFastClock(t *testing.T) {
 	require.EqualValues(t, 60, f.Horizon())
 }
 
+func TestAnswersFollowTheCorrectionOfAFastClock(t *testing.T) {
+	f := startFence(1000, 1030)
+	f.Observe(1030, 1001)
+	require.False(t, f.IsBeyondHorizon())
+	f.Observe(50, 60)
+	require.True(t, f.IsBeyondHorizon())
+	f.LowerLimit()
+	require.EqualValues(t, 60, f.NewAnswer(1).GetTickBound(), "the current tick stays covered")
+	require.True(t, f.IsBeyondHorizon())
+
+	f.Observe(50, 20)
+	f.LowerLimit()
+	require.False(t, f.IsBeyondHorizon())
+	answer := f.NewAnswer(1)
+	require.Equal(t, []uint64{50, 50, 50}, []uint64{answer.GetTickBound(), answer.GetStartHorizon(), answer.GetLoggedTickBound()})
+}
+
+func TestCorrectionRaisesNoAnswer(t *testing.T) {
+	for _, horizon := range []uint64{21, 40} {
+		f := startFence(0, 50)
+		f.Start(nonce, TickBound{21, memberCount + 1})
+		f.Observe(horizon, 0)
+		f.LowerLimit()
+		require.EqualValues(t, 21, f.NewAnswer(1).GetTickBound())
+		require.EqualValues(t, memberCount+1, f.NewAnswer(1).GetMinMemberCount())
+	}
+}
+
 func TestRevertedClockStepRestoresTheFenceAndKeepsTheTicks(t *testing.T) {
 	f := startFence(20, 50)
 	f.receiveAnswers([2]uint64{20, 1}, [2]uint64{20, 1})
