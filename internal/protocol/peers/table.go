@@ -25,7 +25,8 @@ type Envelope struct {
 type Peer struct {
 	Key                   chain.MemberKey
 	IsConnected, IsInMesh bool
-	ConnectedAt           time.Duration
+	// ReceivedAt is the arrival of its last message.
+	ConnectedAt, ReceivedAt time.Duration
 	// MinRoundTrip is the lowest RoundTrip of the connection, which load does not move.
 	RoundTrip, MinRoundTrip time.Duration
 	// Incarnation is the highest that it has named on this connection, and Height the highest in that incarnation.

@@ -28,6 +28,7 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 		r.reportDrop(wire.DropNonMember)
 		return
 	}
+	p.ReceivedAt = r.clock.Now
 	// Replies with entries are large, and the honest members are a quorum without the excluded members, which can catch up by sync.
 	if isEntriesRequest(message) && r.excludedMembers.Has(r.members.Committee.FindMember(key)) {
 		r.reportDrop(wire.DropExcludedMember)

@@ -203,7 +203,7 @@ func (r *Requester) requestIfStalled(s Situation, clock Clock) {
 		return
 	}
 
-	if m.Committee.IsQuorum(m.Committee.SumWeights(signers)) && !r.hasTimedOut(s, clock, fenced) {
+	if m.Committee.IsQuorum(m.Committee.SumWeights(signers)) && !r.hasTimedOut(s, clock, signers, fenced) {
 		return
 	}
 	// At short periods, requests that rose with each round would make every member enter another restart. So would
@@ -226,7 +226,7 @@ func (r *Requester) raiseRequest(s Situation, restart uint64) {
 
 // hasTimedOut counts from when the open instance is due on the clocks of a quorum, so that one fast clock requests nothing.
 // Each fenced member has its own backoff. A common one would grow during an outage, and delay the member that ends it.
-func (r *Requester) hasTimedOut(s Situation, clock Clock, fenced chain.Bitmap) bool {
+func (r *Requester) hasTimedOut(s Situation, clock Clock, signers, fenced chain.Bitmap) bool {
 	m := s.Members
 	if clock.GetDueRound(0) < s.Tip.MinRound() {
 		return false
@@ -255,8 +255,7 @@ func (r *Requester) hasTimedOut(s Situation, clock Clock, fenced chain.Bitmap) b
 	for member := range waiting.All() {
 		shift = min(shift, r.timeoutCounts[member])
 	}
-	// A seal can wait a quarter of the deadline for the commits of slow members.
-	timeoutAt := r.stalledSince + m.GetStallTimeout()<<shift + s.Tip.Genesis.Deadline()/4
+	timeoutAt := s.findTimeout(r.stalledSince, m.GetStallTimeout()<<shift, signers)
 	m.Clock.ScheduleAt(timeoutAt)
 	if !m.Clock.HasReached(timeoutAt) {
 		return false
@@ -270,6 +269,20 @@ func (r *Requester) hasTimedOut(s Situation, clock Clock, fenced chain.Bitmap) b
 	}
 	r.hasTimeoutFired = true
 	return true
+}
+
+// findTimeout returns when a stall that began at stalledSince has lasted too long. That is earlier if the quorum of signers needs
+// members that send nothing: a host that has lost power stays connected, and a running member repeats its requests during a stall.
+func (s Situation) findTimeout(stalledSince, stallTimeout time.Duration, signers chain.Bitmap) time.Duration {
+	m, deadline := s.Members, s.Tip.Genesis.Deadline()
+	// A seal can wait a quarter of the deadline for the commits of slow members.
+	timeout, silenceTimeout := stallTimeout+deadline/4, max(stallTimeout, deadline)/2
+	m.Clock.ScheduleAt(stalledSince + silenceTimeout)
+	silent := m.Select(func(p *peers.Peer) bool { return m.Clock.HasReached(max(p.ReceivedAt, p.ConnectedAt) + silenceTimeout) })
+	if !m.Committee.IsQuorum(m.Committee.SumWeights(signers.Subtract(silent))) {
+		timeout = min(timeout, silenceTimeout)
+	}
+	return stalledSince + timeout
 }
 
 // GetFetchDeadline returns until when the entered restart waits for the proof of a higher entry. Each fetched round extends it.

@@ -158,6 +158,38 @@ func TestRestartOfANeededMemberLosesOnlyTheRoundsThatItOverlaps(t *testing.T) {
 	t.Logf("%d of %d evenly spaced restarts lose a round", lossCount, phaseCount)
 }
 
+// Node 0 loses power while node 2 is still fenced, and its connections stay open. The other three can restart.
+func TestSilentMemberBesideAFencedOneDelaysNoRestartBeyondADeadline(t *testing.T) {
+	t.Parallel()
+	config := sim.GenerateWithPeriod(77000120, 0, 500*time.Millisecond)
+	restarts := scenarios.RunAttack(t, &config).Restarts
+	require.Len(t, restarts, 2)
+	require.Less(t, restarts[1].DecidedAt, 14*time.Second, "node 0 stops at 10.4 s")
+}
+
+// The clock of node 0 is an hour ahead for 3 s. Once the horizon of its correction has passed, node 3 stops and node 1 restarts.
+func TestCorrectedClockDoesNotProlongTheFenceOfAnotherMember(t *testing.T) {
+	t.Parallel()
+	const stepAt, restartAt, downtime = 5 * time.Second, 61500 * time.Millisecond, time.Second
+	for _, testPeriod := range []time.Duration{time.Second, scenarios.Period} {
+		for _, startsAhead := range []bool{false, true} {
+			t.Run(fmt.Sprintf("period %v, starts ahead: %v", testPeriod, startsAhead), func(t *testing.T) {
+				config, _ := newTimedConfig(4, testPeriod, 0)
+				config.Rounds = uint64(restartAt/testPeriod) + 10
+				config.Faults = []sim.Fault{
+					{At: stepAt, Duration: 3 * time.Second, Nodes: []int{0}, Effect: sim.ClockStep{Min: time.Hour, Max: time.Hour}},
+					{At: restartAt - time.Second/2, Nodes: []int{3}, Effect: sim.Crash{}},
+					{At: restartAt, Duration: downtime, Nodes: []int{1}, Effect: sim.Crash{}},
+				}
+				if startsAhead {
+					config.Faults = append(config.Faults, sim.Fault{At: stepAt, Duration: downtime, Nodes: []int{0}, Effect: sim.Crash{}})
+				}
+				requireRoundsFrom(t, &config, scenarios.RunAttack(t, &config), restartAt+downtime+3*time.Second+connectTime+lead, 3)
+			})
+		}
+	}
+}
+
 // The checker requires one value per round, and no certified round that a header calls skipped.
 func TestSnapshotsOfAnyShareGiveOneValuePerRound(t *testing.T) {
 	t.Parallel()
