@@ -76,4 +76,5 @@ These builds include [the tick bound](tick-bound.md) and [the jumps without a li
 
 Seed 6301233 fails in the same way before the changes, and belongs to CO314. Two honest clocks are 12 and 14 s ahead, one is 15 s behind, and the fourth member is faulty.
 The chain runs 9 s behind the second-fastest clock, whose pacing delay is 0, and catches up with a round every 170 ms. Round 91 then has no price.
-Probably the fast members abstain, because the one honest slow clock is less than the third that proves a lag. I did not confirm that.
+A later trace confirmed that this is [KP16](bugs/KP16-clock-spread-skips-rounds.md). The faulty member claims a slow clock, so the fast members skip no round. It answers none of their 127 clock requests,
+and the one honest slow clock is less than the third that proves a lag, so they abstain until the chain has caught up.

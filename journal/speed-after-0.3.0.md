@@ -58,8 +58,8 @@ The exhaustive search of the voting rules does not model the drafts of the early
 
 ## Leads
 
-- Seeds 77000120 at 500 ms and 77000220 at 250 ms violate `recovery`, also before these changes.
-- After a stalled launch at 500 ms under attack, 4 of 200 seeds omit honest members from one round, against 1 before.
+- Seeds 77000120 at 500 ms and 77000220 at 250 ms violate `recovery`, also before these changes. They were [CO1022](bugs/CO1022-silent-member-delays-a-restart.md) and [CO1021](bugs/CO1021-exclusion-wait-expires-blocked-rounds.md).
+- After a stalled launch at 500 ms under attack, 4 of 200 seeds omit honest members from one round, against 1 before. That was [CO1020](bugs/CO1020-skipping-ticks-split-later-slots.md).
 - On machines, two violations of `counting` followed a restart, and memory reached 1.1 GB at 16,384 pairs. Neither is traced.
 - The SDKs' iterators and averages join pages, and may have the flaw of CL943.
 - The earlier fixes of the operator's tools, the alerts and the dashboard still have no independent test.

@@ -30,8 +30,24 @@ func (r *Replica) getExtraGrace(h *height, awaited chain.Bitmap) time.Duration {
 
 	usedTime := h.collector.FindAwaitedGraceEnd(h.startAt, awaited) - r.getBudgetStart(h)
 	pairGrace = min(pairGrace, r.members.GetPairWaitLimit(h.pool.IsSeal())-usedTime)
-	exclusionGrace = min(exclusionGrace, r.members.Timing.GetExclusionWaitLimit()-usedTime)
+	exclusionGrace = min(exclusionGrace, r.getExclusionWaitLimit(h)-usedTime)
 	return max(pairGrace, exclusionGrace, 0)
+}
+
+// getExclusionWaitLimit shortens Timing.GetExclusionWaitLimit while a later round waits for the open slots, as before a possible
+// handover. No quota bounds the wait of h, so its remaining steps must end before that round expires.
+func (r *Replica) getExclusionWaitLimit(h *height) time.Duration {
+	timing, newest := r.members.Timing, r.getNewestSlot().seal
+	var blockedRound uint64
+	if sealRound := newest.signing.GetRound(); sealRound != 0 {
+		blockedRound = sealRound + 1
+	} else if r.awaitsScheduledChange(newest) {
+		blockedRound = newest.round
+	}
+	if blockedRound <= h.round {
+		return timing.GetExclusionWaitLimit()
+	}
+	return timing.GetExclusionWaitLimit() - max(timing.Budget-r.pacer.GetExpiryTime(h.round, blockedRound), 0)
 }
 
 // getBudgetStart returns when the round of h was due, or the start of its seal height if the own clock is slow.

@@ -77,8 +77,7 @@ func (r *Replica) sampleAndCommit(h *height) {
 	if !h.pool.IsSeal() || h.signing.HasCommitted() || h.sampleAt == 0 || r.awaitsLaterRounds(h) {
 		return
 	}
-	// The report of a handover must approve the change again, which an unpublished slot may have scheduled.
-	if r.tip.PendingCommitteeHash().IsZero() && r.signing.MayHandOver(h.signing, h.round) {
+	if r.awaitsScheduledChange(h) {
 		return
 	}
 	// Rounds of the former committee that the handover would hide were due when this slot was opened.
@@ -125,6 +124,12 @@ func (r *Replica) sampleAndCommit(h *height) {
 	r.announceAbsences(h)
 	r.members.SendToMembers(r.members.Others, wire.NewEntryMessage(h.number, h.signing.GetOwnEntry()))
 	h.reportEvent(EventEntry, "")
+}
+
+// awaitsScheduledChange reports whether the commit at the seal height h must wait for an earlier slot.
+// The report of a handover must approve the change again, which an unpublished slot may have scheduled.
+func (r *Replica) awaitsScheduledChange(h *height) bool {
+	return r.tip.PendingCommitteeHash().IsZero() && r.signing.MayHandOver(h.signing, h.round)
 }
 
 // freezeOrRepairEntries freezes the pool when the collector says so, and requests its missing entries until then.

@@ -184,7 +184,7 @@ type State string
 
 // The states.
 const (
-	// StateSyncing has not yet heard from a quorum since it started, or is catching up.
+	// StateSyncing has not recovered since it started, or is catching up.
 	StateSyncing State = "syncing"
 	// StateActive is a member, or a departing member that the new committee may still need.
 	StateActive State = "active"

@@ -279,8 +279,10 @@ func TestNodeThatLostAServedRoundIsNotRecoveredWithoutIt(t *testing.T) {
 		n.startNodes(0)
 		isRecovered := func() bool { return n.nodes[0].machine.Status().IsRecovered }
 		require.False(t, n.runUntil(10*time.Second, isRecovered))
+		require.Equal(t, replica.StateSyncing, n.nodes[0].machine.Status().State, "its latest values are marked stale")
 		n.isDropped = nil
 		require.True(t, n.runUntil(period, isRecovered))
+		require.Equal(t, replica.StateActive, n.nodes[0].machine.Status().State)
 		require.EqualValues(t, 4, n.nodes[0].LatestHeight())
 	}
 }

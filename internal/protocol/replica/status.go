@@ -216,7 +216,7 @@ func (r *Replica) findState() State {
 	}
 
 	switch header := r.tip.Header; {
-	case !r.holdsStoredRounds() || r.isBehind():
+	case !r.isRecovered() || r.isBehind():
 		return StateSyncing
 	// A departing member may be the only holder of the handover certificate until the new committee has certified a round.
 	case isMemberOf(header.NextCommitteeHash) || isMemberOf(header.CommitteeHash):

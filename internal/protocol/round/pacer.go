@@ -240,6 +240,11 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 	return round
 }
 
+// GetExpiryTime returns how long after the sample time of round the later round laterRound can still be sampled.
+func (p *Pacer) GetExpiryTime(round, laterRound uint64) time.Duration {
+	return time.Duration(laterRound-round+1)*p.genesis.Period() + p.getSlack()
+}
+
 // getSlack returns how long after the next sample time a round can still be sampled.
 func (p *Pacer) getSlack() time.Duration { return max(minSampleWindow-p.genesis.Period(), 0) }
 

@@ -157,6 +157,13 @@ func TestWaitsForCommitsBuildNoBacklogInShortEpochs(t *testing.T) {
 	scenarios.RunAttack(t, &config)
 }
 
+// In this seed, the same waits hold back the slots after the next epoch boundary, whose rounds expire 3 s after their sample times.
+func TestWaitForCommitsEndsBeforeABlockedRoundExpires(t *testing.T) {
+	t.Parallel()
+	config := sim.GenerateWithPeriod(77000220, 0, 250*time.Millisecond)
+	scenarios.RunAttack(t, &config)
+}
+
 // The first committee's clocks are 15 s ahead. Its members tick the next round as they publish the handover, and the new members
 // amplify that until they have fetched it. A quorum of those amplified ticks would precede every new clock, which no fence covers.
 func TestTicksOfThePreviousCommitteeStartNoRound(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/scenarios"
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
@@ -105,6 +106,24 @@ func TestTicksOfDisconnectedMembersCompleteNoTickQuorum(t *testing.T) {
 	for _, seed := range []uint64{9, 14, 15, 16} {
 		require.NoError(t, checkPricesAfterOutage(t, sim.Partition{}, seed))
 	}
+}
+
+// The launch stalls until 6.6 s. A minority then ticks round 12, while the others commit for round 8 or 9.
+// In these seeds, faulty ticks amplify the minority's at some members, just as round 11 gets its tick quorum.
+func TestKnownTicksThatSkipRoundsSplitALaterSlot(t *testing.T) {
+	t.Parallel()
+	var violations []error
+	for _, seed := range []uint64{910004, 910115} {
+		config := newOverlapConfig(13, 500*time.Millisecond, 12)
+		config.Seed, config.Liveness, config.GetDelay = seed, sim.LivenessNone, sim.NewUniformDelay(100*time.Millisecond)
+		config.Byzantine, config.Plan = sim.ListNodes(9, 13), byzantine.Plan{Behaviors: byzantine.Behaviors, SkewBps: 500, FloodRate: 2}
+		rounds := scenarios.ListUnpricedRounds(scenarios.RunAttack(t, config))
+		knownbug.ExpectAtMost(t, "CO1020", "the number of rounds without a price", len(rounds), 1)
+		if len(rounds) > 0 {
+			violations = append(violations, fmt.Errorf("seed %d: round %d has no price", seed, rounds[0]))
+		}
+	}
+	knownbug.ExpectFailure(t, "CO1020", errors.Join(violations...))
 }
 
 // Honest members of at most W/3 commit before the outage ends, and cannot commit again for the round that the others choose.
