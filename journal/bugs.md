@@ -15,9 +15,10 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [CO300](overlap.md) | One Byzantine member of 5% slows a LAN | open. Each wait for a withheld entry lasts one unit, which has a floor of 220 ms. | None yet |
 | [CO312](bugs/CO312-waits-before-an-epoch-boundary.md) | Waits before each epoch boundary add up | partly fixed. In an epoch of fewer than two windows (10 s), the last sample is still late if reveals take over half of the epoch. | `TestEpochBoundariesDelayNoSample`, `TestWaitsForCommitsBuildNoBacklogInShortEpochs`, and the expected failure `TestKnownBoundariesOfShortEpochsDelaySamples` (`internal/protocol/scenarios/pacing`) |
 | [CO313](catch-up-without-rounds.md#what-remains) | A lagging node stays behind | partly fixed. Validators and gateways continue after any rounds and restarts that every honest disk has lost. By reading, a gateway still waits if it keeps none of its rounds, and two cases of validators need a further restart or a crash during the jump. | `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`), `TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost` (`internal/gateway`) |
-| [CO314](pacing-clock.md) | Late rounds at short periods | open. About one random seed in 1,500 with 5 members fails at 1 s or 500 ms: by KP15, by backlogs after a recovery, or by a fence that [outlasts a stall by a window](costs-of-a-start.md#the-untraced-seed-of-co314). | `oracle-sim trace 90227 --members 5 --period 1s` at efba6887, and `oracle-sim trace 6301233 --members 4 --period 500ms`, where clocks 29 s apart beside a faulty member unprice a round |
+| [CO314](pacing-clock.md) | Late rounds at short periods | open. About one random seed in 1,500 with 5 members fails at 1 s or 500 ms: by KP15, by backlogs after a recovery, or by a fence that [outlasts a stall by a window](costs-of-a-start.md#the-untraced-seed-of-co314). | `oracle-sim trace 90227 --members 5 --period 1s` at efba6887, and `oracle-sim trace 6301233 --members 4 --period 500ms`, where clocks 29 s apart beside a faulty member unprice rounds (KP16) |
 | [CO316](cpu-per-round.md) | Rounds of 4,000 pairs back up on a saturated machine (also SC4) | partly fixed. With [packed reveals](reveals-on-disk.md), 120 validators of 4,000 pairs at 1 s keep up on one shared disk. A backlog still does not drain while an overload lasts. | `TestValidatorsThatStartTogetherSaveInDifferentRounds` (`internal/feed`), `TestPackedRevealsAreRestoredFromTheLogAndTheTranscript` (`internal/node`) |
-| [CO832](wide-rounds.md#what-remains) | At 16,384 pairs and 1 s, the first reveal of a connection takes a period of the uplink, and each led view waits 3.3 s | open | no test: the simulator lets small messages overtake reveals on the whole link |
+| [CO1020](bugs/CO1020-skipping-ticks-split-later-slots.md) | After a stall, faulty members can amplify an old tick, and unprice a later round | open. A patch exists | expected failure: `TestKnownTicksThatSkipRoundsSplitALaterSlot` (`internal/protocol/scenarios/pacing`) |
+| [CO832](wide-rounds.md#what-remains) | At 16,384 pairs and 1 s, the first reveal of a connection takes a period of the uplink, and each led view waits 3.3 s | open | expected failure: `TestKnownFirstRevealOfAConnectionFillsTheUplink` (`internal/p2p/reportcode`). The waits have none |
 | [CO402](one-agreement.md) | An equivocation after a closure withdraws a commit, and only evidence records that, not the header | open. | `TestLeaderOmitsAnEquivocatorOnWhoseCommitsMembersHaveClosed` (`internal/protocol/scenarios/voting`) |
 | [KE20b](bugs/KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`) |
 | [KE21](bugs/KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | partly fixed. The steps of wide books no longer widen busy streams. After a vendor contradicts the others, the report is not firm for up to 15 s longer. | `TestFastClockLetsBusyBooksRefuteTheStepOfAWideBook`, `TestKnownAmbiguousInputsUnpriceAHealthyPair` (`internal/feed`), with expected failures |
@@ -78,7 +79,6 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [SO77](bugs/SO77-noisy-vendor.md) | a vendor with noisy errors unprices books that have few orders | open. It has returned with the sound price rules, and its test is now an expected failure of SO83: 227 reports are not firm instead of at most 2. | `TestKnownNoisyVendorUnpricesBooksWithFewOrders` (`internal/feed`) |
 | [SO82](bugs/SO82-noisy-rate-vendor.md) | one noisy vendor of a rate unprices directly quoted pairs | open. It has returned with the sound price rules, and its test is now an expected failure of SO92: 9 of 15 reports are not firm instead of none. | `TestKnownNoisyVendorOfARateUnpricesDirectBooks` (`internal/feed`) |
 | [OP304](costs-of-a-start.md) | A restart waited 2 s for absent members, which skipped rounds at short periods | open. It has returned with the [discovery](discovery.md#cost), whose wait of 3 s costs three rounds of 1 s after a power loss. That wait limits forks from old disks. | `TestPowerLossBesideAnAbsentMemberResumesAfterTheDiscovery` (`internal/protocol/scenarios/recovery`), which allows the wait |
-| [OP801](bugs/OP801-active-before-recovered.md) | A restarted validator reports `active` while it marks fresh values as stale | open | None |
 
 ## Assumptions
 
@@ -110,6 +110,10 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CO1100](bugs/CO1100-corrected-clock-fences-other-members.md) | A clock that was once ahead prolonged the fence of every other member | fixed | `TestCorrectedClockDoesNotProlongTheFenceOfAnotherMember` (`internal/protocol/scenarios/recovery`) |
+| [CO1021](bugs/CO1021-exclusion-wait-expires-blocked-rounds.md) | The wait after an exclusion let the following rounds expire | fixed | `TestWaitForCommitsEndsBeforeABlockedRoundExpires` (`internal/protocol/scenarios/pacing`) |
+| [CO1022](bugs/CO1022-silent-member-delays-a-restart.md) | A silent member beside a fenced one stalled the chain for over a deadline | fixed | `TestSilentMemberBesideAFencedOneDelaysNoRestartBeyondADeadline` (`internal/protocol/scenarios/recovery`) |
+| [OP801](bugs/OP801-active-before-recovered.md) | A restarted validator reported `active` while it marked fresh values as stale | fixed | `TestNodeThatLostAServedRoundIsNotRecoveredWithoutIt` (`internal/protocol/replica`) |
 | [CL1120](bugs/CL1120-view-never-passes-many-handovers.md) | A Go view never got a round after many handovers on a distant link | fixed | `TestSubscriptionPassesMoreHandoversThanFitInOneTimeout` (`client`) |
 | [CL1040](bugs/CL1040-iterators-join-two-branches.md) | Iterators joined the rounds from before and after a truncation | fixed | `TestIteratorEndsAtATruncationThatIsAcknowledgedDuringItsLoop` (`client`) |
 | [OP941](bugs/OP941-socket-stays-non-blocking.md) | A node made a socket non-blocking that it shared with its parent | fixed | `TestSocketOfTheParentProcessStaysBlockingAndGetsThePanic` (`internal/support/logqueue`) |
