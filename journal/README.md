@@ -122,6 +122,7 @@ Each file records one design decision: the problem, every option with its number
 - [Making the agreement model small enough for CI](model-checking.md)
 - [The scenario lab](lab.md)
 - [The order of CI's jobs](ci-order.md)
+- [The processor time of CI's first stage](ci-first-stage.md)
 - [What the lab counts](lab-measurement.md)
 - [The independent check](final-check.md)
 - [Has a fixed bug returned?](reproductions.md)
