@@ -1,5 +1,7 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { setBounded } from "../util/bounded-map.js";
 import { type Signal, yieldToEventLoop } from "../util/cancellation.js";
 import { UnverifiableError } from "../util/errors.js";
 
@@ -41,8 +43,16 @@ export async function preloadPublicKeys(publicKeys: string[], signal: Signal): P
   }
 }
 
+const MAX_VERIFIED_CLAIM_COUNT = 256;
+// The hashes of the newest valid claims. All clients of a process share one thread, and a pairing blocks it for tens of milliseconds.
+const verifiedClaims = new Map<string, true>();
+
 /** Reports whether `signature` is the aggregate signature of all `publicKeys` on `message`. */
 export function verifyAggregate(signature: string, message: Uint8Array, publicKeys: string[], domainTag: string): boolean {
+  const claim = bytesToHex(sha256(utf8ToBytes(JSON.stringify([signature, bytesToHex(message), publicKeys, domainTag]))));
+  if (verifiedClaims.has(claim)) return true;
   const key = scheme.aggregatePublicKeys(publicKeys.map(decodePublicKey));
-  return !key.is0() && scheme.verify(hexToBytes(signature), scheme.hash(message, domainTag), key);
+  if (key.is0() || !scheme.verify(hexToBytes(signature), scheme.hash(message, domainTag), key)) return false;
+  setBounded(verifiedClaims, claim, true, MAX_VERIFIED_CLAIM_COUNT);
+  return true;
 }
