@@ -110,6 +110,8 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [OP1142](bugs/OP1142-automatic-approvals-deadlock.md) | Nodes filled their automatic approvals with different listings, so none had a quorum | fixed | `TestNodesAtTheirLimitApproveTheSameListings` (`internal/proposals`) |
+| [OP1141](bugs/OP1141-later-listing-is-never-checked.md) | Beside 12 unpriced listings, no node checked a later one | fixed | `TestEveryUnpricedListingIsChecked` (`internal/proposals`) |
 | [CO1100](bugs/CO1100-corrected-clock-fences-other-members.md) | A clock that was once ahead prolonged the fence of every other member | fixed | `TestCorrectedClockDoesNotProlongTheFenceOfAnotherMember` (`internal/protocol/scenarios/recovery`) |
 | [CO1021](bugs/CO1021-exclusion-wait-expires-blocked-rounds.md) | The wait after an exclusion let the following rounds expire | fixed | `TestWaitForCommitsEndsBeforeABlockedRoundExpires` (`internal/protocol/scenarios/pacing`) |
 | [CO1022](bugs/CO1022-silent-member-delays-a-restart.md) | A silent member beside a fenced one stalled the chain for over a deadline | fixed | `TestSilentMemberBesideAFencedOneDelaysNoRestartBeyondADeadline` (`internal/protocol/scenarios/recovery`) |

@@ -25,6 +25,8 @@ type decision struct {
 	DocumentHash chain.Hash `json:"document_hash,omitzero"`
 	// IsDelegated marks an approval that a listing key has caused.
 	IsDelegated bool `json:"delegated,omitzero"`
+	// IsReplaceable marks an automatic approval of a listing that this node's operator has not proposed.
+	IsReplaceable bool `json:"replaceable,omitzero"`
 	// IsRevoked proposals are neither announced nor approved automatically.
 	IsRevoked bool `json:"revoked,omitzero"`
 }
@@ -127,12 +129,18 @@ func (s *Service) addDecision(added decision) error {
 			return nil
 		}
 		added.inherit(previous)
+	} else {
+		added.IsReplaceable = added.IsDelegated
 	}
 	decisions := slices.DeleteFunc(slices.Clone(s.decisions), func(d decision) bool {
 		return d.Entry.id == added.Entry.id || s.position.classify(&d.Entry).isClosed()
 	})
 	decisions = append(decisions, added)
-	if err := s.checkLimits(decisions, added.IsDelegated); err != nil {
+	err = s.checkLimits(decisions, added.IsDelegated)
+	for canDrop := added.IsDelegated; err != nil && canDrop; err = s.checkLimits(decisions, true) {
+		decisions, canDrop = s.dropLaterApproval(decisions, added.Entry.id)
+	}
+	if err != nil {
 		return err
 	}
 	return s.replaceDecisions(decisions)

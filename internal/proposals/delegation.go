@@ -1,6 +1,7 @@
 package proposals
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -54,9 +55,9 @@ func (s *Service) selectListing(now time.Time) (selected *Entry) {
 	if s.position.lineage == nil {
 		return nil
 	}
-	checks := map[chain.Hash]pairCheck{}
+	previousChecks, checks := s.pairChecks, map[chain.Hash]pairCheck{}
 	// A check outlasts its announcement, so a member that withdraws and repeats a listing causes no further reads.
-	for id, check := range s.pairChecks {
+	for id, check := range previousChecks {
 		if now.Sub(check.endedAt) < 2*pairCheckInterval {
 			checks[id] = check
 		}
@@ -65,6 +66,10 @@ func (s *Service) selectListing(now time.Time) (selected *Entry) {
 	for _, entry := range s.listEntries() {
 		if !entry.Proposal.isSigned() || !slices.Contains(s.options.ListingKeys, entry.Proposal.ListingKey) {
 			continue
+		}
+		// An announced listing keeps its check, and so its turn, however long the cycle of all checks takes.
+		if check, isChecked := previousChecks[entry.id]; isChecked {
+			checks[entry.id] = check
 		}
 		own, endedAt := s.findDecision(entry.id), checks[entry.id].endedAt
 		if own != nil && (own.IsRevoked || own.Entry.IsApproved) || now.Sub(endedAt) < pairCheckInterval {
@@ -75,4 +80,20 @@ func (s *Service) selectListing(now time.Time) (selected *Entry) {
 		}
 	}
 	return selected
+}
+
+// dropLaterApproval removes the automatic approval of the open listing with the highest ID above id, and reports whether there is one.
+// Nodes at their limit thereby converge on the same listings.
+func (s *Service) dropLaterApproval(decisions []decision, id chain.Hash) ([]decision, bool) {
+	droppedIndex := -1
+	for index := range decisions {
+		d := &decisions[index]
+		if d.IsDelegated && d.IsReplaceable && bytes.Compare(d.Entry.id[:], id[:]) > 0 && s.position.classify(&d.Entry) == StateOpen {
+			droppedIndex, id = index, d.Entry.id
+		}
+	}
+	if droppedIndex < 0 {
+		return decisions, false
+	}
+	return slices.Delete(decisions, droppedIndex, droppedIndex+1), true
 }

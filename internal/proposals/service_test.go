@@ -1,6 +1,8 @@
 package proposals
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -203,6 +205,70 @@ func TestListingKeyCannotExcludeAnExplicitApproval(t *testing.T) {
 	n.approve(n.newRemoval(6), n.nodes[:5])
 	n.runUntilRound(120)
 	require.Len(t, n.getCommittee().Members, 6)
+}
+
+// checkNextListing takes as long as a check and the gap after it.
+func (n *testNetwork) checkNextListing(nodes ...*testNode) {
+	n.now = n.now.Add(minPairCheckGap + time.Second)
+	for _, node := range nodes {
+		node.step(n.now)
+		node.approveNextListing(n.t.Context(), n.now)
+	}
+}
+
+// announceListings gives the first nodeCount nodes as many listings as the last member may announce.
+func (n *testNetwork) announceListings(nodeCount int) {
+	var announcement Announcement
+	for index := range MaxOpenProposals {
+		announcement.Entries = append(announcement.Entries, &Entry{Proposal: n.newListing(fmt.Sprintf("A%d-USD", index))})
+	}
+	for _, node := range n.nodes[:nodeCount] {
+		node.Receive(n.nodes[6].options.Self, encodeJSON(announcement))
+	}
+}
+
+func TestEveryUnpricedListingIsChecked(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	checkedPairs := map[string]bool{}
+	n.nodes[0].options.CheckPairs = func(_ context.Context, pairs []string) error {
+		checkedPairs[pairs[0]] = true
+		return errors.New("no price")
+	}
+	n.announceListings(1)
+	for range MaxOpenProposals {
+		n.checkNextListing(n.nodes[0])
+	}
+	require.Len(t, checkedPairs, MaxOpenProposals)
+}
+
+func TestNodesAtTheirLimitApproveTheSameListings(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t)
+	nodes, isPriced := n.nodes[:3], false
+	n.announceListings(len(nodes))
+	// The nodes are at different positions of their cycles when the vendors begin to quote the pairs.
+	for index, node := range nodes {
+		node.options.CheckPairs = func(context.Context, []string) error {
+			if isPriced {
+				return nil
+			}
+			return errors.New("no price")
+		}
+		for range 5 * index {
+			n.checkNextListing(node)
+		}
+	}
+	isPriced = true
+	for range 2 * MaxOpenProposals {
+		n.checkNextListing(nodes...)
+	}
+	for _, node := range nodes {
+		require.Len(t, node.decisions, MaxOpenProposals/2)
+		for _, approval := range nodes[0].decisions {
+			require.NotNil(t, node.findDecision(approval.Entry.id))
+		}
+	}
 }
 
 func TestInvalidAnnouncementsAreIgnored(t *testing.T) {
