@@ -188,6 +188,7 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 
 // Vendor 0 is the busiest, so the other four have often not changed since its fault began.
 func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
+	t.Parallel()
 	knownUnsafeShares := map[[2]string]float64{
 		{market.KindVendorBias, market.SpreadsNarrow}:    0.425,
 		{market.KindVendorBias, market.SpreadsReal}:      0.626,
