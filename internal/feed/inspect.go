@@ -114,6 +114,7 @@ func Probe(ctx context.Context, config Config, options Options, shownPairs, othe
 	}
 	f.SetPairs(slices.Concat(shownPairs, otherPairs))
 	if other := options.RunningFeed; other != nil {
+		defer other.attachProbe(f)()
 		f.extendWaits(other.listWaits())
 		defer func() { other.extendWaits(f.listWaits()) }()
 	}

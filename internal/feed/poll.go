@@ -21,6 +21,8 @@ func (f *Feed) runPoller(ctx context.Context, polled *source) {
 		select {
 		case <-timer.C:
 		case <-polled.reschedule:
+		case shared := <-polled.sharedResponses:
+			f.applySharedResponse(polled, shared)
 		case <-ctx.Done():
 		}
 	}
@@ -41,6 +43,9 @@ func (f *Feed) claimPoll(polled *source) (now time.Time, delay time.Duration) {
 		polled.dueAt = f.schedule.findEarliestPoll(&polled.history)
 		polled.isStandbyPoll = false
 	}
+	if !polled.dueAt.After(now) && polled.reservePoll != nil && !polled.reservePoll() {
+		polled.dueAt = now.Add(f.schedule.getBaseLead() / 2)
+	}
 	if delay = polled.dueAt.Sub(now); delay <= 0 {
 		polled.history.startedAt = now
 		polled.dueAt = now.Add(polled.config.Timeout.Duration)
@@ -53,12 +58,17 @@ func (f *Feed) pollSource(ctx context.Context, polled *source, startedAt time.Ti
 	if ctx.Err() != nil {
 		return
 	}
+	f.handleResponse(polled, body, failure, startedAt)
+}
+
+func (f *Feed) handleResponse(polled *source, body []byte, failure *pollError, startedAt time.Time) {
 	f.clearDueTime(polled)
 	if failure == nil {
 		polled.entries, failure = polled.config.parseEntries(polled.entries[:0], body)
 	}
 	if failure == nil {
 		f.applyResponse(polled, startedAt)
+		f.shareResponse(polled, body, startedAt)
 	} else {
 		failure.retryAfter = max(failure.retryAfter, polled.endpoint.retryAfter)
 	}

@@ -48,6 +48,8 @@ type pollHistory struct {
 	// succeededAt is the start of the last successful poll.
 	succeededAt time.Time
 	retryAt     time.Time
+	// reservedUntil is minInterval after the last poll of a probe.
+	reservedUntil time.Time
 	// latency is a decaying maximum of the durations of successful polls, and lastLatency the last of them.
 	latency, lastLatency time.Duration
 	// needsFollowUp is true if the last response had no recent predecessor to be compared with.
@@ -114,7 +116,7 @@ func (s *schedule) getSpacing(history *pollHistory) time.Duration {
 
 // findEarliestPoll applies the source's rate limit and its last Retry-After.
 func (s *schedule) findEarliestPoll(history *pollHistory) time.Time {
-	return getLater(history.startedAt.Add(s.getSpacing(history)), history.retryAt)
+	return getLater(history.startedAt.Add(s.getSpacing(history)), getLater(history.retryAt, history.reservedUntil))
 }
 
 // findNextPoll returns the start of a source's next poll, which may be in the past.
@@ -155,7 +157,7 @@ func (s *schedule) findNextPoll(history *pollHistory, now time.Time) time.Time {
 	if history.startedAt.Before(s.steppedAt) && !getLater(earliest, now).After(latest) {
 		return earliest
 	}
-	if history.minInterval >= s.period && earliest.After(final) && earliest.Add(history.latency).After(s.expectedAt) {
+	if history.minInterval >= s.period && earliest.After(final) && !earliest.Add(history.latency).Before(s.expectedAt) {
 		// The response would miss the sample, and the rate limit would keep that phase in the following rounds.
 		return getLater(earliest, s.expectedAt.Add(s.getBaseLead()))
 	}
