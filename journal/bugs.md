@@ -53,26 +53,26 @@ RV17, RV18 and KN31 to KN37 are [weak tests](loosened-tests.md#weak-tests-of-030
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | partly fixed. A reachable gateway or non-member now prevents it. Without one, an unreviewed proof says that no rule keeps both Agreement and Deadline | `TestGatewayKeepsOldDisksWithSlowClocksFromSigningARoundAgain` (`internal/protocol/replica`), and the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | partly fixed. It remains at the first start after an upgrade from 0.3.0, and probably after several lost logs within 34 s. Those have no expected failure | `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`) |
-| [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check obeys a ban, but keeps `min_interval` apart from the running feed. | `TestKnownProbeIgnoresTheMinIntervalOfTheRunningFeed` (`internal/feed`) |
+| [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check shares bans and `min_interval` with the running feed, except at a currency vendor whose polls leave no gap. | `TestProbeSharesTheMinIntervalOfTheRunningFeed`, and the expected failure `TestKnownProbeWithItsOwnSymbolsExceedsMinIntervalAtAShortPeriod` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
-| [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | open. Dating quotes by the members' clock was not built. It would help a single slow member, but not if most of the weight is slow. | the expected failure `TestKnownAmbiguousInputsSetAWrongPrice` (`internal/feed`) |
+| [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | open. Dating quotes by the members' clock was not built. It would help a single slow member, but not if most of the weight is slow. | The expected failures `TestKnownLagBesideASlowClockEqualsOneWrongVendor` and `TestKnownAmbiguousInputsSetAWrongPrice` (`internal/feed`) |
 | [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. The last vendor of a rate is fixed, and the known seed of two frozen rates passes. Busy books that follow two frozen rates still outvote the right vendor. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`) |
 | [KE13](bugs/KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | partly fixed. It remains if every upstream lags and misreports the members' clock. The deleted wait of 30 s after each start closed that case. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`) |
 | [SO282](bugs/SO282-lying-third-widens-bounds.md) | A lying third beside a few abstentions leaves no usable bounds | open. A report that neither estimates nor objects needs a new signed format. Omitting the reach to a quorum's estimates beside a quorum of narrow bounds was not tried. | `TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers` (`chain`) |
 | [CL120](bugs/CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | partly fixed. The client waits for other endpoints for only 0.5% of the checkpoint's age, from 500 ms, so a slower honest endpoint comes too late. Without any honest endpoint, it is an assumption. | `TestStaleCheckpointHidesNoRetirement` (`client`), `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`) |
-| [SO211](bugs/SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | partly fixed. Two vendors that are frozen behind 9 or more replicas each still set a firm price after a start without history. | `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks` (`internal/feed`) |
+| [SO211](bugs/SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | partly fixed. Two vendors that are frozen behind 9 or more replicas each still set a firm price after a start without history. | `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks`, and the expected failure `TestKnownManyFrozenReplicasEqualTwoActiveVendors` (`internal/feed`) |
 | [CL312](review-history-proofs.md) | A gateway stores past rounds that retired keys have forged | partly fixed. It remains for committees that retired in format 1. The SDKs refuse those rounds, but a reader of plain JSON gets them. | `TestRetiredKeysCannotForgeAPastRoundOfACatchUp`, `TestForgedHandoverRaisesTheAlarmInsteadOfStallingACatchUp` (`internal/gateway`) |
 | [KE18](bugs/KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term, and forged rounds of it | partly fixed. In format 2, past rounds and bundles need a proof under unretired keys. In format 1, an offline audit accepts retired keys. | `TestRetiredKeysCannotForgeABundle` (`client`), `TestRetiredKeysCannotForgeHistoryOfTheirTerm` (`client`) |
 | [KE15](bugs/KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | partly fixed. In format 2, an endpoint without a proof of descent serves no price. In format 1, the SDKs can still miss a fork. | `TestOtherBranchServesNoPriceWithoutItsProof` (`client`) |
 | [CL70](bugs/CL70-proxy-hides-branch.md) | Behind a proxy, a read by round moved a client to the other branch | partly fixed. In format 2, each answer is proven against the checkpoint. Format 1 has no such proof. | `TestOtherBranchServesNoRoundBeforeTheCheckpoint` (`client`), `TestOtherBranchServesNoRoundAfterTheCheckpoint` (`client`) |
 | [CL205](bugs/CL205-http2-couples-history-and-latest.md) | Over HTTP/2, reads of history stopped reads of the latest price | partly fixed. At most 4 lists run at once, and on a link that is too slow for those, a latest read can still time out. | `TestHistoryOnASaturatedLinkStopsNoLatestRead` (`client`) |
-| [KN7](bugs/KN7-firm-reports-over-50-bps.md) | Firm reports are over 50 bps off without a vendor fault | open. The true price of a thin pair jumps after the final poll, which only a later poll or a stream can show. That also caused 3 of 280,000 certified prices. | None |
+| [KN7](bugs/KN7-firm-reports-over-50-bps.md) | Firm reports are over 50 bps off without a vendor fault | open. The true price of a thin pair jumps after the final poll, which only a later poll or a stream can show. That also caused 3 of 280,000 certified prices. | The expected failure `TestKnownJumpAfterTheFinalPollEqualsACalmMarket` (`internal/feed`) |
 | [KN15](bugs/KN15-adapters-never-read-a-live-vendor.md) | No adapter has read a live vendor | open | None |
 | [KN20](bugs/KN20-liveness-of-restarts.md) | Restarts are slow beside faulty members, and probably have more liveness defects | open | None |
 | [KN22](bugs/KN22-untested-overload-and-blocked-panic.md) | A panic can block on a full standard error, and some overloads are untested | partly fixed. It remains for a pipe that the process may not open again, and for a file on a hung disk. Three overloads are untested. | `TestPanicEndsTheProcessWhileNothingReadsItsStandardError`, `TestLogStillWaitsForASlowReaderOfTheStandardError` (`internal/support/logqueue`) |
 | [KN25](bugs/KN25-saturated-validators-miss-a-crash.md) | In a crash, saturated validators give rounds without estimates | partly fixed. The protocol and the sample no longer wait behind the decoding of streams. Streams that a process cannot keep up with still expire. | `TestBacklogOfAStreamDelaysNoOtherGoroutine` (`internal/feed/stream`) |
 | [CO840](bugs/CO840-period-below-two-delays.md) | A period below two delays publishes old rounds | open | expected failure: `TestKnownPeriodBelowTwoDelaysPublishesOldRounds` (`internal/protocol/scenarios/load`) |
-| [KN26](bugs/KN26-halt-outlasts-its-streams.md) | A trading halt outlasts the loss of every stream, and a wild outlier removes a bound | open | None for the halt or the outlier. The slow pings have KE24's expected failure |
+| [KN26](bugs/KN26-halt-outlasts-its-streams.md) | A trading halt outlasts the loss of every stream, and a wild outlier removes a bound | open | The expected failures `TestKnownHaltOutlastsTheLossOfEveryStream` and `TestKnownWildOutlierRemovesABound` (`internal/feed`). The slow pings have KE24's |
 | [KN28](bugs/KN28-targets-missed-or-unshown.md) | Some performance targets are missed, or were not measured again | open | None |
 | [KN38](bugs/KN38-contracts-are-unaudited.md) | The contracts are unaudited, and parts of them are untested | open | None |
 | [RV5](bugs/RV5-no-owner-of-a-deadline.md) | No component owns a round's deadline | partly fixed. Every wait for an entry ends within one [time budget](time-budget.md). Failed views are outside it, and the cutoff counts a slow seal only in part. | `TestRoundWithASlowSealDoesNotWaitForAThinPair`, `TestWithheldEntriesForAThinPairDelayAMinorityOfTheRounds` (`internal/protocol/scenarios/inclusion`) |

@@ -70,3 +70,21 @@ The rows are in the order of the runs. The host had other tenants, and *steal ti
   Two runs of daa9d085 and one of 002b10e6 had high steal time, so these runs cannot separate the code from the host. The first pair had little, and there daa9d085 was 22 ms slower at p50 and 32 ms at p99.
 - **The worst p99, 1,435 ms, is from round 12,** the first of the crash. Its median node took 1,285 ms, against 337 to 673 ms in the other five runs. That has not been traced either.
 - **Every run misses the target of 99.5% bounded results** over the freeze and the crash.
+
+### The feed by itself
+
+The suspects were the readers' yields (b10fe86e) and the new price rules. The variants ran at the same time on the same four cores of a saturated machine, so single runs differ by about 10%.
+The lab runs had the main job's market, freeze and clock skews, a period of 30 s, and neither the upgrade nor the crash. The figures are CPU time in ms.
+
+| Measurement | 002b10e6 | daa9d085 | daa9d085 without yields |
+|---|--:|--:|--:|
+| `BenchmarkRound -cpu 1`, per round of 2 s, three runs | 150, 125, 147 | 151, 130, 145 | Not run |
+| The same with `-cpu 2`, each on two cores of its own | 140, 86, 128 | 143, 81, 143 | Not run |
+| 6 validators, the median per round | 1,037 | 1,141 | Not run |
+| 4 validators with profiles, the median per round | 1,167 | 1,234 | 1,197 |
+| Their profiles together; in `readMessages`; in `Sample` | 15,850; 10,630; 160 | 15,700; 10,820; 180 | 15,700; 10,490; 190 |
+| 4 validators, the median per round | 792 | 787 | 837 |
+| Their threads together, in 60 s | 9,154 | 8,639 | 8,929 |
+
+The first lab run seemed to reproduce the 12%, but the later ones and the profiles did not. Removing the yields gained nothing, and `Sample` takes 1% of the time. Nothing was changed.
+These runs do not cover 120 members, the upgrade or the crash. The runtime's monitor thread, which no profile shows, took 12 to 17% of each validator's time on both commits.

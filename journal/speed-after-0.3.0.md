@@ -30,7 +30,7 @@ Models wrote and tested all of it.
 ## Costs
 
 - **The fixes of wrong prices remove firm prices.** A poll over 600 ms supports only bounds. SC930, SC932 and SO931 are regressions in which healthy pairs lose their firm price, and keep their bounds. They stay, because the old bugs gave wrong prices.
-- **The main job, with five streams at 30 s, [takes 12% more CPU time](main-job.md#002b10e6-against-daa9d085),** and its price age did not improve. The cause is not traced. The stream readers' yields (b10fe86e) and the new price rules are the first to check.
+- **The main job, with five streams at 30 s, [takes 12% more CPU time](main-job.md#002b10e6-against-daa9d085),** and its price age did not improve. The cause is not traced. [The feed shows no such difference](main-job.md#the-feed-by-itself).
 - Beside one noisy vendor, bounded results fell further, from 79% to 74%.
 - A late handover costs up to two restarts.
 - OP941 and ST942 are smaller regressions of the work on serving.

@@ -2,7 +2,7 @@
 
 - **State:** open. It was listed as an assumption, because two timely vendors, a right clock and one wrong vendor give the same quotes. But the node also has the members' clock readings. Dating quotes by their weighted median [was not built](../sound-price-rules.md#not-fixed), and would not help if most of the weight is slow.
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestKnownAmbiguousInputsSetAWrongPrice`
+- **Test:** The expected failures `TestKnownLagBesideASlowClockEqualsOneWrongVendor` and `TestKnownAmbiguousInputsSetAWrongPrice` (`internal/feed`)
 
 Timestamps that stepped ahead were ignored, although a recovery looks the same. They now count, which widens KE21. A supporter is also dated by the clock of the dissenter; that rule has no test of its own.
 
@@ -15,3 +15,8 @@ A vendor's clock that has been 15 s ahead gives the same input, which `TestLagTh
 The account above precedes [interval fusion](../interval-fusion.md), which the state describes.
 
 The members' clock was considered again, by reading only. A certified price needs half of the weight, and if that half is slow, so is the median of the clocks. It would therefore help only where faulty members complete that half.
+
+## The two runs
+
+The first test has both runs with equal inputs: a vendor without timestamps that turns wrong, and a fall beside two streams and a clock that are all 15 s late. Bounds for 15 s after each step of that vendor are right in both.
+That was not built. Binance has no timestamps, so each of its errors would widen its pairs for 15 s at every validator, as a fast clock does in KE21. The same two late vendors without timestamps would still give a wrong price (KE11).

@@ -2,7 +2,7 @@
 
 - **State:** open. The true price of a thin pair jumps after the final poll.
 - **Found by:** a model, by reading the manual and the journal of 0.3.0
-- **Test:** None
+- **Test:** The expected failure `TestKnownJumpAfterTheFinalPollEqualsACalmMarket` (`internal/feed`)
 
 **Symptom.** In healthy simulations, one validator's firm reports were up to 63 bps off, and 77 bps with last trades. One of 7,262 certified prices was 54 bps off in a mass pause, before interval fusion.
 
@@ -13,3 +13,5 @@ In exactly those rounds, the true price of a thin pair jumps by 53, 72 and 49 bp
 The earlier error of 54 bps was not replayed.
 
 **Attempts.** None beyond the trace. Any pair can jump after its last observation, so bounds that allow for it would leave no polled pair firm. A stream shortens that time to its delay. The error of 95 bps with 4,000 polled books is SO303.
+
+The test has both runs. Their inputs are equal, and the calm one must be firm, so no rule of one validator can fix the other. Only bounds on every pair in every round would be right in both.
