@@ -57,6 +57,7 @@ export class Verifier {
   readonly retirement: RetirementCheck;
   readonly #forkReportChecks: BackgroundTasks<Endpoint, void>;
   readonly #linkedHashes = new Set<string>();
+  #lastHandover: Anchor | undefined;
 
   constructor(
     readonly trust: TrustState,
@@ -287,15 +288,32 @@ export class Verifier {
     if (isUnconfirmed || (isHandoverDue && first.next_committee_hash !== trusted.pending_committee_hash))
       await this.retirement.checkCandidate({ header, terms }, source, this.probePairs);
 
-    for (const handover of handovers) {
-      const reason = await this.#findExclusion(handover, next, source);
-      if (reason !== undefined)
-        throw new UnverifiableError(`the handover of round ${handover.round} contradicts round ${header.round}: ${reason}`);
-    }
+    await this.#proveHandovers(handovers, next, source);
     const truncation = trusted.round > 0 ? await this.#checkConsistency(trusted, first, next, source) : undefined;
     if (trusted !== trust.newestHeader) return;
     trust.advanceTo(next, terms, truncation);
     void this.retirement.repeatUnanswered(undefined);
+  }
+
+  /**
+   * Proves that `handovers` are in the history of `next`. It proves the earlier ones under the last, which unlike `next` is the same
+   * in the attempt after a timeout, so that attempt keeps their proofs.
+   */
+  async #proveHandovers(handovers: CertifiedHeader[], next: Anchor, source: Source): Promise<void> {
+    const proveHandover = async (handover: CertifiedHeader, anchor: Anchor) => {
+      const reason = await this.#findExclusion(handover, anchor, source);
+      if (reason !== undefined)
+        throw new UnverifiableError(
+          `the handover of round ${handover.round} contradicts round ${anchor.header.round}: ${reason}`,
+        );
+    };
+    const last = handovers.at(-1);
+    if (last === undefined) return;
+    await proveHandover(last, next);
+    if (this.#lastHandover?.header.hash !== last.hash) this.#lastHandover = new Anchor(last);
+    const stable = this.#lastHandover.hasHistoryRoot ? this.#lastHandover : next;
+    for (const handover of handovers.slice(0, -1))
+      await proveHandover(handover, next.findLeaf(getLeafIndex(handover)) === undefined ? stable : next);
   }
 
   /** Returns the certified handovers that lead from `trusted` to the committee of the unverified `header`. */
