@@ -30,6 +30,8 @@ export class RequestPriority {
     try {
       return await send(scope.signal);
     } catch (error) {
+      // The reason of a preemption is no OracleError, and must not reach a caller whose own signal has aborted since.
+      if (error === scope.signal.reason) signal?.throwIfAborted();
       if (!scope.signal.aborted || signal?.aborted === true) throw error;
     } finally {
       this.#preemptibleRanges.delete(scope);
