@@ -28,6 +28,8 @@ type boundTracker struct {
 	reads map[string]chan lastBound
 	// The engine has seen every round after lastMissedRound, up to lastRound.
 	lastMissedRound, lastRound uint64
+	// hasTimedOut is true if the wait in lastRound has timed out.
+	hasTimedOut bool
 }
 
 func newBoundTracker(oracle *client.Client) *boundTracker {
@@ -37,6 +39,8 @@ func newBoundTracker(oracle *client.Client) *boundTracker {
 // updateBounds returns Round.LastUpperBounds. A pair without an upper bound in round may have had one in a round
 // that the engine has skipped, so it reads those.
 func (t *boundTracker) updateBounds(ctx context.Context, round Round, previousRound uint64) map[string]float64 {
+	// A wait that has timed out may have caused the gap. Another would cause the next one, and no read would ever be current.
+	mayWait := previousRound > t.lastRound && !t.hasTimedOut
 	if previousRound > t.lastRound {
 		t.lastMissedRound = previousRound
 	}
@@ -54,9 +58,12 @@ func (t *boundTracker) updateBounds(ctx context.Context, round Round, previousRo
 			go func() { read <- readSkippedRounds(ctx, t.oracle, pair, last, lastMissedRound) }()
 		}
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, maxCatchUpWait)
-	defer cancel()
-	t.collectReads(waitCtx.Done())
+	if t.hasTimedOut = false; mayWait {
+		waitCtx, cancel := context.WithTimeout(ctx, maxCatchUpWait)
+		defer cancel()
+		t.collectReads(waitCtx.Done())
+		t.hasTimedOut = waitCtx.Err() != nil
+	}
 
 	uppers := make(map[string]float64, len(t.bounds))
 	for pair, last := range t.bounds {

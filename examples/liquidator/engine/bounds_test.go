@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -67,4 +68,31 @@ func TestLastUpperBoundIncludesSkippedRounds(t *testing.T) {
 	result, err = book.Remargin(round)
 	require.NoError(t, err)
 	require.Equal(t, []int{1}, result.Liquidated)
+}
+
+type hungTransport struct{}
+
+func (hungTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	<-request.Context().Done()
+	return nil, request.Context().Err()
+}
+
+func TestWaitForSkippedRoundsCausesNoFurtherWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := apitest.NewNetwork(4, 1, time.Now())
+		oracle, err := client.New(client.Options{Genesis: network.Genesis, Endpoints: []string{"http://127.0.0.1"},
+			HTTPClient: &http.Client{Transport: hungTransport{}}})
+		require.NoError(t, err)
+		defer oracle.Close()
+		tracker := newBoundTracker(oracle)
+		tracker.updateBounds(t.Context(), Round{Number: 1, Pairs: []string{"BTC-USD"}, Quotes: []Quote{{Upper: 100}}}, 0)
+		var waits []time.Duration
+		// The wait in round 3 makes the engine skip round 4.
+		for _, number := range []uint64{3, 5, 6} {
+			startedAt := time.Now()
+			tracker.updateBounds(t.Context(), Round{Number: number}, number-1)
+			waits = append(waits, time.Since(startedAt))
+		}
+		require.Equal(t, []time.Duration{maxCatchUpWait, 0, 0}, waits)
+	})
 }
