@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // requireStaleRound waits for round as the latest one, and gives the recovery time to end too early.
@@ -37,6 +39,34 @@ func TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale(t *testing.T) {
 		lagging.Sync(t)
 		gateway.waitForTip()
 	}
+}
+
+// The upstream replays the network with a delay of 30 s, its clock included, and the gateway's clock is as slow.
+// From its start on, the gateway therefore has the inputs of TestStartedGatewayIsFreshFromTheNextRound.
+func TestKnownWipedGatewayTrustsAnUpstreamThatLagsAsMuchAsItsClock(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(4)
+	lagging := network.StartNode(t, apitest.NodeOptions{})
+	network.AddRounds(29)
+	current := network.StartNode(t, apitest.NodeOptions{})
+	gateway := newRecoveringGateway(t, network, current.URL).start()
+	gateway.waitForResponse("/v1/status", http.StatusOK, "stale until round 34 shows")
+	network.AddRounds(1)
+	current.Sync(t)
+	gateway.waitForTip()
+	gateway.stop()
+
+	network.AdvanceClock(-30 * time.Second)
+	gateway = newRecoveringGateway(t, network, lagging.URL)
+	// This bounds the bug: a round from before the start, by those clocks, stays stale.
+	gateway.start().requireStaleRound(4)
+	network.AdvanceClock(time.Second)
+	require.NoError(t, lagging.Store.PutTranscript(network.Transcripts[5]))
+	require.NoError(t, lagging.Store.Append(network.Rounds[5]))
+	// After a fix, this wait fails.
+	gateway.waitForResponse("/v1/rounds/latest?min_round=5", http.StatusOK, `"stale":false`)
+	violation := errors.New("round 5 is fresh, although the gateway has served round 34")
+	knownbug.ExpectFailure(t, "KE13", violation)
 }
 
 func TestStartedGatewayIsFreshFromTheNextRound(t *testing.T) {

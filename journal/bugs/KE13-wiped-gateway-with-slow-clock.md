@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. It remains if every upstream lags and misreports the members' clock. The deleted wait of 30 s after each start closed that case. So it is a choice for availability, and no assumption.
 - **Found by:** an earlier review (a model)
-- **Test:** `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale`, `TestWipedGatewayServesALaggingUpstreamAsStale`, `TestStartedGatewayIsFreshFromTheNextRound` (`internal/gateway`)
+- **Test:** `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale`, `TestWipedGatewayServesALaggingUpstreamAsStale`, `TestStartedGatewayIsFreshFromTheNextRound` and the expected failure `TestKnownWipedGatewayTrustsAnUpstreamThatLagsAsMuchAsItsClock` (`internal/gateway`)
 
 **Cause.** A started gateway waited for the round that its own clock had scheduled, but may have served a later one.
 
@@ -21,3 +21,6 @@ In 16 starts on that devnet, half with an empty disk, it was fresh after 0.05 to
 **What this gives up.** Let the gateway's clock be d behind the members, and let every upstream that answers lag by d and report a clock that is d behind too.
 The gateway then receives the same bytes, at the same readings of its clock, as on a healthy network with a correct clock. It must serve fresh prices within a period there, so it does here.
 After a lost disk, it can thus serve as fresh a round that is up to d older than one that it has served. One current upstream prevents that, and an SDK refuses a round below its own newest one.
+
+**No third rule exists.** The expected failure gives the gateway the inputs of the healthy test. No certified data can separate the two, because a delayed copy of it is valid, and the members sign no challenge of a reader.
+So the only fix is to be stale in both, for twice the skew after every start. A wait only after an empty disk would leave the case of an old copy.

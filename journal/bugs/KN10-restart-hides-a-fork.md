@@ -2,7 +2,7 @@
 
 - **State:** partly fixed
 - **Found by:** a model that reviewed the history proofs, by reading. The generated cases of [CL613](CL613-sdks-judge-forks-differently.md) now show it
-- **Test:** `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), an expected failure in 5 of 336 cases
+- **Test:** `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), an expected failure in 5 of 336 cases; `TestCheckpointsBeforeATruncationAndAHiddenForkDifferOnlyInHashes`; and the expected failure `TestKnownUncertifiedRivalHandoverRaisesTheForkAlarm`
 
 **Symptom.** The served chain has replaced the reader's round N, and then restarts from its own round N across the reader's checkpoint. The SDKs report a truncation after N, although the reader's round N was dropped too, or the two are a fork.
 
@@ -13,4 +13,8 @@ If it is certified, both SDKs raise the fork alarm when it contradicts the check
 A frontier in the checkpoint would not suffice, because the base usually lies inside one of its peaks. Orphans do not help, because a node of the other branch never had those rounds. The fix to try is to store the last leaves with each checkpoint.
 That needs a new key, which programs of 0.3.0 refuse in a shared file, and covers only a base among those leaves. [CL751](CL751-abandoned-incarnation-narrows-truncation.md) needed none, because it has no fork.
 Its wider range does not help here: every ordinary truncation would have to start with the committee's term.
-By reading, an uncertified rival base that is a handover still raises the fork alarm, and not a truncation.
+
+**Why today's checkpoint cannot show it.** A test builds two readers of one served chain: the first has only lost rounds, and the second has forked before the base. Their headers differ only in hashes over dropped rounds, which no node needs to hold.
+Any earlier round can be the base, so a checkpoint that always tells them apart needs a hash for each round. A false alarm at every such truncation would be the only other answer.
+
+An uncertified rival base that is a handover still raises the fork alarm, and not a truncation. That stops the client, and returns no wrong price. A fix is possible, and was not built.
