@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // reportGroup is memberCount equal reports of one pair. The estimate 0 abstains.
@@ -93,4 +95,32 @@ func TestExclusionOfHonestRevealsOnlyWidensBounds(t *testing.T) {
 			require.Equal(t, excludedCount == 0, result.IsPriced())
 		}
 	}
+}
+
+// Every honest report is recent. The narrow bounds of one faulty member complete the majority for the narrowest honest ones.
+func TestKnownOneMemberAgesRecentBounds(t *testing.T) {
+	result := certifyGroups(t, reportGroup{1, 100, 100, 100, chain.MaxFirmEvidenceAge},
+		reportGroup{60, 99.99, 100, 100.01, 0}, reportGroup{59, 99.9, 100, 100.1, 0})
+	require.True(t, result.IsPriced())
+	age, _ := result.EvidenceAge()
+	var violation error
+	if age > time.Second {
+		violation = fmt.Errorf("the evidence age is %s, although 119 of 120 reports have the age 0", age)
+	}
+	knownbug.ExpectAtMost(t, "SO283", "the evidence age", age, chain.MaxFirmEvidenceAge)
+	knownbug.ExpectFailure(t, "SO283", violation)
+}
+
+// The price has fallen to 70. A third still reports 100, and one honest member abstains.
+func TestKnownFaultyThirdBesideAnAbstentionLeavesNoUsableBounds(t *testing.T) {
+	result := certifyGroups(t, reportGroup{39, 100, 100, 100, 0}, reportGroup{80, 70, 70, 70, 0}, reportGroup{memberCount: 1})
+	require.True(t, result.HasBounds())
+	require.InEpsilon(t, 70, result.LowerBound().Float64(), 1e-3)
+	upperBound := result.UpperBound().Float64()
+	var violation error
+	if upperBound > 70*1.05 {
+		violation = fmt.Errorf("the upper bound is %v, although every honest estimate is 70", upperBound)
+	}
+	knownbug.ExpectAtMost(t, "SO282", "the upper bound", upperBound, 102)
+	knownbug.ExpectFailure(t, "SO282", violation)
 }

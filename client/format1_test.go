@@ -52,10 +52,7 @@ func TestFormat1NetworkIsReadableWithoutProofs(t *testing.T) {
 
 func TestFormat1ReadIsRefusedOnlyForAContradiction(t *testing.T) {
 	t.Parallel()
-	network, branch := newFormat1Network(8), newFormat1Network(3)
-	for range 5 {
-		branch.AddRound(newConstantPrices(chain.MinPrice))
-	}
+	network, branch := newFormat1Fork()
 	runEach(t, map[string]memoryHost{"overloaded": refuseRequest, "pruned": refuseAsPruned, "hung": hangRequest},
 		func(t *testing.T, serveCheck memoryHost) {
 			host := newOldReleaseHost(network).overridePath("/v1/rounds/5", serveCheck)

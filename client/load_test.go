@@ -21,6 +21,7 @@ import (
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const roundTrip = 170 * time.Millisecond
@@ -391,5 +392,35 @@ func TestSubscriptionStopsReconnectingOnACongestedLink(t *testing.T) {
 		start = time.Now()
 		requireRoundsFrom(t, network, second, 5)
 		require.Equal(t, 2500*time.Millisecond, time.Since(start), "that endpoint is known to have the round")
+	})
+}
+
+// Each range adds 1.5 s to the queue of the link, so four of them exceed the request timeout of 5 s.
+func TestKnownFourListsOnASlowLinkStopALatestRead(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(8)
+	synctest.Test(t, func(t *testing.T) {
+		var rangeCount atomic.Int64
+		host := newMemoryHost(network)
+		oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), func(request *http.Request) (*http.Response, error) {
+			if request.URL.Path == "/v1/rounds" {
+				rangeCount.Add(1)
+			}
+			return host.addLatency(time.Duration(rangeCount.Load()) * 1500 * time.Millisecond)(request)
+		})
+		var ranges sync.WaitGroup
+		ctx, cancel := context.WithCancel(t.Context())
+		for range 32 {
+			ranges.Go(func() { _, _ = oracle.GetRounds(ctx, 1, 2) })
+		}
+		synctest.Wait()
+		knownbug.ExpectAtMost(t, "CL205", "the number of concurrent lists", rangeCount.Load(), 4)
+		_, err := oracle.GetLatestRound(t.Context())
+		cancel()
+		ranges.Wait()
+		knownbug.ExpectFailure(t, "CL205", err)
+		rangeCount.Store(0)
+		time.Sleep(client.DefaultRequestTimeout)
+		requireLatestRound(t, oracle, 8)
 	})
 }

@@ -92,4 +92,12 @@ func TestSlowEntriesAndPacketLossMissNoDeadline(t *testing.T) {
 	require.Contains(t, output, " 0 deadlines missed")
 	require.Contains(t, output, " 0 timely reports not counted")
 	require.Regexp(t, ` price .*propose2/`, output)
+
+	// A smaller committee affords more seeds, and rounds that follow an attacked one.
+	output, err = runCommand(t, "bench --members 13 --pairs 20 --byzantine 4 --loss 0.01 --seed 19 --runs 4 --rounds 8 "+
+		"--attack ../../internal/faulttest/adversary/testdata/slow-entries-with-one-holder.json")
+	require.NoError(t, err)
+	for _, expected := range []string{" 32 rounds due", " 0 deadlines missed", " 0 rounds skipped", " 0 timely reports not counted"} {
+		require.Contains(t, output, expected)
+	}
 }

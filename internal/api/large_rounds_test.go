@@ -63,6 +63,21 @@ func TestSubscribersAtOneRoundShareItBeyondTheCache(t *testing.T) {
 	}
 }
 
+// Subscribers that follow each other hold no round at the same time, so only the cache lets them share it.
+func TestCacheKeepsSevenRoundsOf4000Pairs(t *testing.T) {
+	const pairCount, roundCount, firstRound = 4000, 8, 2
+	server := newServerWithRounds(t, NewGatewayLimits(), pairCount, roundCount)
+	loaded := map[*encodedRound]bool{}
+	for range 2 {
+		for number := uint64(firstRound); number <= roundCount; number++ {
+			round, err := server.rounds.loadAtOrAfter(number)
+			require.NoError(t, err)
+			loaded[round] = true
+		}
+	}
+	require.Len(t, loaded, roundCount-firstRound+1)
+}
+
 func TestReplaysLoadRoundsInAscendingPassesAndFreeTheirSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limits := NewValidatorLimits()

@@ -16,6 +16,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // retiredKeyForgeries continue a branch from round 1 with the keys of the genesis committee.
@@ -214,4 +215,29 @@ func TestForgedRestartCertificateRaisesTheAlarm(t *testing.T) {
 	}
 	_, body := gateway.get("/v1/rounds/latest")
 	require.Contains(t, body, `"fork"`)
+}
+
+// The genesis committee has retired in format 1, which has no proof of a past round. The honest upstream shows that handover.
+func TestKnownRetiredKeysOfFormat1ForgeAPastRoundOfACatchUp(t *testing.T) {
+	t.Parallel()
+	genesisTime := time.Now()
+	genuine, forged := apitest.NewFormat1Network(4, 3, genesisTime), apitest.NewFormat1Network(4, 3, genesisTime)
+	genuine.AddRounds(9)
+	genuine.HandOver(4, chaintest.NewPairs(3))
+	genuine.AddRound(chaintest.Options{Round: 200})
+	forged.AddRounds(1)
+	header := forged.AddRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }}).Header
+
+	isReleased := make(chan struct{})
+	honest := genuine.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("format=binary", isReleased)})
+	gateway := newGateway(t, genuine, forged.StartNode(t, apitest.NodeOptions{}).URL, honest.URL).start()
+	path := fmt.Sprint("/v1/rounds/", header.Round)
+	gateway.waitForResponse(path, http.StatusOK, "")
+	var violation error
+	if _, body := gateway.get(path); strings.Contains(body, header.Hash().String()) {
+		violation = fmt.Errorf("the gateway serves the forged round %d", header.Round)
+	}
+	knownbug.ExpectFailure(t, "CL312", violation)
+	close(isReleased)
+	gateway.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/home/membership"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 func TestRemovalTakesTheSameHandoverAsEarlierListings(t *testing.T) {
@@ -34,7 +35,7 @@ func TestRemovalTakesTheSameHandoverAsEarlierListings(t *testing.T) {
 	require.Empty(t, n.nodes[0].documents)
 }
 
-func TestRemovalIsApprovedBesideAPendingListing(t *testing.T) {
+func TestKnownRemovalBesideAPendingListingTakesAnotherEpoch(t *testing.T) {
 	t.Parallel()
 	n := newTestNetwork(t)
 	listing, removal := n.newListing("SOL-USD"), n.newRemoval(6)
@@ -43,6 +44,11 @@ func TestRemovalIsApprovedBesideAPendingListing(t *testing.T) {
 	require.Equal(t, StatePending, n.getState(listing))
 	n.approve(removal, n.nodes[:5])
 	n.runUntilRound(121)
+	var violation error
+	if len(n.getCommittee().Members) > 6 {
+		violation = errors.New("the member remains after the epoch in which a quorum has approved its removal")
+	}
+	knownbug.ExpectFailure(t, "OP423", violation)
 	require.Equal(t, StatePending, n.getState(removal))
 	n.runUntilRound(240)
 	require.Len(t, n.getCommittee().Members, 6)

@@ -52,8 +52,8 @@ func GenerateWithPeriod(seed uint64, memberCount int, period time.Duration) Conf
 	}
 	g.drawApprovals()
 	g.drawFaultyMembers()
-	// Over long links, faulty members make each of the sequential price heights take more than half a second.
-	if period != 0 && period < time.Second && g.maxDelay > 100*time.Millisecond && len(g.faulty) > 0 {
+	// Over long links, faulty members make the sequential price heights take longer than such a period.
+	if period != 0 && period < 500*time.Millisecond && g.maxDelay > 100*time.Millisecond && len(g.faulty) > 0 {
 		g.config.Liveness = LivenessProgress
 	}
 	for range g.IntN(8) {

@@ -61,6 +61,20 @@ func TestFixedSeedsWithOverlappingRounds(t *testing.T) {
 	}
 }
 
+// The promised deadline is 5 s, but releases without overlapping rounds met one period.
+func TestFixedSeedsMeetADeadlineOfOnePeriodAtThreeSeconds(t *testing.T) {
+	checkedCount := 0
+	for seed := range uint64(25) {
+		config := GenerateWithPeriod(seed, 5, 3*time.Second)
+		config.Deadline = config.Period
+		result, err := Run(config)
+		require.NoError(t, err)
+		require.Nil(t, result.Violation, "seed %d", seed)
+		checkedCount += result.CheckedRoundCount
+	}
+	require.Greater(t, checkedCount, 100)
+}
+
 func TestFixedSeedsWithRetentions(t *testing.T) {
 	totals := runSweep(t, Sweep{FirstSeed: FirstRetentionSeed, SeedCount: 400})
 	for _, name := range []string{"jumps", "truncations", "restarts", "rounds with a handover"} {

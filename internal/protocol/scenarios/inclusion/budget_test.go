@@ -10,6 +10,7 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/scenarios"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const (
@@ -108,7 +109,26 @@ func TestWithheldEntriesForAThinPairDelayAMinorityOfTheRounds(t *testing.T) {
 func TestRoundWithASlowSealDoesNotWaitForAThinPair(t *testing.T) {
 	const sealDelay = 3 * time.Second
 	config := newThinPairConfig(5*time.Second, firstFaultRound, nil)
-	config.Intercept = func(packet sim.Packet) time.Duration {
+	config.Intercept = newSlowSealInterceptor(config, sealDelay)
+	published := scenarios.RunAttack(t, config).FindRound(firstFaultRound)
+	require.True(t, published.HasNoPrice())
+	require.Greater(t, getAge(config, published), sealDelay)
+	require.Less(t, getAge(config, published), sealDelay+undelayedAge)
+}
+
+// The votes on the seal take 3.5 s longer, and every pair needs the withheld reveal.
+func TestKnownSlowSealAndAWithheldRevealMissTheDeadline(t *testing.T) {
+	config := newThinPairConfig(5*time.Second, firstFaultRound+2, nil)
+	config.Faults[0].Effect = sim.SourceOutage{Pairs: []int{0, 1}}
+	config.Intercept = newSlowSealInterceptor(config, 3500*time.Millisecond)
+	age := getAge(config, scenarios.RunAttack(t, config).FindRound(firstFaultRound))
+	knownbug.ExpectAtMost(t, "RV5", "the price age", age, 6*time.Second)
+	knownbug.ExpectFailure(t, "RV5", scenarios.CheckDuration("the price age", age, config.Period))
+}
+
+// newSlowSealInterceptor holds the votes of firstFaultRound until sealDelay after its sample, and drops the reveals of node 9.
+func newSlowSealInterceptor(config *sim.Config, sealDelay time.Duration) func(sim.Packet) time.Duration {
+	return func(packet sim.Packet) time.Duration {
 		sampleAt := config.GetSampleTime(firstFaultRound)
 		switch {
 		case packet.SentAt < sampleAt:
@@ -121,8 +141,21 @@ func TestRoundWithASlowSealDoesNotWaitForAThinPair(t *testing.T) {
 			return 0
 		}
 	}
-	published := scenarios.RunAttack(t, config).FindRound(firstFaultRound)
-	require.True(t, published.HasNoPrice())
-	require.Greater(t, getAge(config, published), sealDelay)
-	require.Less(t, getAge(config, published), sealDelay+undelayedAge)
+}
+
+// One member of 20 withholds its reveals on links of 1 ms.
+func TestKnownWithheldRevealSlowsALAN(t *testing.T) {
+	t.Parallel()
+	measureAge := func(isWithheld bool) time.Duration {
+		config, s := scenarios.NewAttack(20, 1)
+		config.GetDelay, config.Rounds = sim.NewUniformDelay(time.Millisecond), 3
+		s.IsDelivered = func(_, _ int, message *wire.Message) bool {
+			class, _ := sim.Classify(message)
+			return !isWithheld || class != sim.ClassReveal
+		}
+		return getAge(config, scenarios.RunAttack(t, config).FindRound(config.Rounds))
+	}
+	healthyAge, age := measureAge(false), measureAge(true)
+	knownbug.ExpectAtMost(t, "CO300", "the additional price age", age-healthyAge, 280*time.Millisecond)
+	knownbug.ExpectFailure(t, "CO300", scenarios.CheckDuration("the price age", age, 3*healthyAge))
 }

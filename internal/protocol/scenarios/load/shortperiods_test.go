@@ -127,3 +127,17 @@ func TestBacklogAt250MsDrainsAfterAnOutage(t *testing.T) {
 		require.Less(t, result.FindRound(round).StoredAt[0]-config.GetSampleTime(round), 500*time.Millisecond, "round %d", round)
 	}
 }
+
+// Each sync takes 300 ms, so the disks complete fewer rounds than are due.
+func TestKnownSlowDisksQueueRounds(t *testing.T) {
+	t.Parallel()
+	config := sim.NewConfig(4)
+	config.Period, config.Deadline, config.Rounds, config.Liveness = time.Second, chain.MinDeadline, 40, sim.LivenessProgress
+	config.Costs.Sync = 300 * time.Millisecond
+	var maxAge time.Duration
+	for _, published := range scenarios.RunAttack(t, &config).Rounds {
+		maxAge = max(maxAge, published.StoredAt[0]-config.GetSampleTime(published.Round.Header.Round))
+	}
+	knownbug.ExpectAtMost(t, "CO316", "the price age", maxAge, 9*time.Second)
+	knownbug.ExpectFailure(t, "CO316", scenarios.CheckDuration("the price age", maxAge, config.Deadline))
+}

@@ -33,11 +33,14 @@ func TestSelectiveTicksSkipNoRoundAtShortPeriods(t *testing.T) {
 	if *scenarios.IsLong {
 		seedCount = 40
 	}
-	for _, shortPeriod := range []time.Duration{3 * time.Second, 10 * time.Second} {
+	for _, test := range [][2]time.Duration{
+		{3 * time.Second, 0}, {10 * time.Second, 0}, {3 * time.Second, 2 * scenarios.ClockLag}, {10 * time.Second, 2 * scenarios.ClockLag},
+	} {
+		shortPeriod, attackAt := test[0], test[1]
 		for seed := range seedCount {
-			t.Run(fmt.Sprintf("period %v seed %d", shortPeriod, seed), func(t *testing.T) {
+			t.Run(fmt.Sprintf("period %v from %v seed %d", shortPeriod, attackAt, seed), func(t *testing.T) {
 				t.Parallel()
-				result := scenarios.RunAttack(t, newShortPeriodAttack(shortPeriod, seed))
+				result := scenarios.RunAttack(t, newShortPeriodAttackFrom(attackAt, shortPeriod, seed))
 
 				// The fast clocks are past round 1 when the network starts.
 				const firstCheckedIndex = 1
@@ -52,7 +55,12 @@ func TestSelectiveTicksSkipNoRoundAtShortPeriods(t *testing.T) {
 	}
 }
 
+// newShortPeriodAttack starts once the chain has passed the first tick of every member, which knew no other clock at its start.
 func newShortPeriodAttack(shortPeriod time.Duration, seed uint64) *sim.Config {
+	return newShortPeriodAttackFrom(2*scenarios.ClockLag, shortPeriod, seed)
+}
+
+func newShortPeriodAttackFrom(attackAt, shortPeriod time.Duration, seed uint64) *sim.Config {
 	const memberCount, faultyCount, skew = 10, 3, 15 * time.Second
 	config, s := scenarios.NewAttack(memberCount, faultyCount)
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -78,8 +86,7 @@ func newShortPeriodAttack(shortPeriod time.Duration, seed uint64) *sim.Config {
 	s.IsDelivered = func(int, int, *wire.Message) bool { return false }
 	s.OnStart = func() {
 		interval := shortPeriod / 4
-		// A member that starts knows no other clock, and ticks by its own. After 2 * skew the chain has passed that tick.
-		for at := 2 * skew; at < config.GetSampleTime(config.Rounds); at += interval {
+		for at := attackAt; at < config.GetSampleTime(config.Rounds); at += interval {
 			s.Schedule(at+time.Duration(random.Int64N(int64(interval))), sendRandomStatuses)
 		}
 	}

@@ -134,3 +134,33 @@ func TestWipingEveryMemberStartsNoSecondChain(t *testing.T) {
 		require.NotEmpty(t, node.Status.WaitReason)
 	}
 }
+
+// Node 3 stops at a step of round 2, as during a hung write, while the others publish that round. They then lose their disks, and
+// their operators overlook node 3. It continues after the restart, with the round or with the certificate in its sockets.
+func TestOverlookedMemberThatHangsInAWriteRejoinsAfterAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	const armedAt, lostAt = 2*scenarios.Period - time.Second, 2*scenarios.Period + 5*time.Second
+	for name, hang := range map[string]sim.Effect{
+		"log, with a commit": sim.Pause{Trigger: sim.Trigger{After: sim.ClassCommit}},
+		"log, with a vote":   sim.Pause{Trigger: sim.Trigger{After: sim.ClassNotarize, Height: 4}},
+		"after the round":    sim.Pause{Trigger: sim.Trigger{AfterPublication: true}},
+		"round, then killed": sim.Crash{Trigger: sim.Trigger{AfterPublication: true}, Step: sim.StepRounds},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := sim.NewConfig(4)
+			config.Rounds = 8
+			config.Faults = []sim.Fault{
+				{At: armedAt, Duration: 7 * scenarios.Period / 2, Nodes: []int{3}, Effect: hang},
+				{At: lostAt, Duration: time.Second, Nodes: sim.ListNodes(0, 3), Effect: sim.Crash{Disk: sim.DiskWiped}},
+				{At: lostAt + 10*time.Second, Nodes: sim.ListNodes(0, 3), Effect: sim.AcceptDataLoss{}},
+			}
+			result := scenarios.RunAttack(t, &config)
+			require.Equal(t, 3, result.DiskFaultCount)
+			require.Len(t, result.Orphans, 2)
+			require.Equal(t, 1, result.TruncationCount)
+			require.Zero(t, result.EvidenceCount+result.CountSkippedRounds())
+			requireRoundsFrom(t, &config, result, 4*scenarios.Period-lead, 3)
+			require.True(t, result.FindRound(config.Rounds).Round.Header.Counted.Has(3))
+		})
+	}
+}

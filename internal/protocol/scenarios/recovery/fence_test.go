@@ -7,10 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/scenarios"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // listPhases returns times in a period: count across it, and each 50 ms from the tick until a round over five regions has ended.
@@ -66,6 +68,57 @@ func TestPowerLossResumesWithTheFirstDueRound(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownPowerLossBesideAnAbsentMemberLosesDueRounds(t *testing.T) {
+	t.Parallel()
+	config, round := newTimedConfig(4, time.Second, 10)
+	lostAt := config.GetSampleTime(round) + 800*time.Millisecond
+	config.Faults = []sim.Fault{
+		{At: lostAt, Duration: time.Second, Nodes: sim.ListNodes(0, 3), Effect: sim.Crash{IsSilent: true}},
+		{At: lostAt, Nodes: []int{3}, Effect: sim.Crash{IsSilent: true}},
+	}
+	expectLostRounds(t, "OP304", countLostRounds(t, &config, lostAt+time.Second+connectTime+lead), 3)
+}
+
+// All members lose power, and start together. Without the faulty member, no due round is lost.
+func TestKnownFaultyMemberDelaysARestart(t *testing.T) {
+	t.Parallel()
+	var maxLostCount uint64
+	for seed := range uint64(5) {
+		config, round := newTimedConfig(4, time.Second, 12)
+		config.Seed, config.Deadline = seed, chain.MinDeadline
+		lostAt := config.GetSampleTime(round) + 100*time.Millisecond
+		dueAt := lostAt + time.Second + connectTime + lead
+		config.Faults = []sim.Fault{{At: lostAt, Duration: time.Second, Nodes: sim.ListNodes(0, 4), Effect: sim.Crash{}}}
+		if seed == 0 {
+			require.Zero(t, countLostRounds(t, &config, dueAt))
+		}
+		config.Byzantine, config.Plan = []int{3}, byzantine.Plan{Behaviors: byzantine.Behaviors}
+		maxLostCount = max(maxLostCount, countLostRounds(t, &config, dueAt))
+	}
+	expectLostRounds(t, "KN20", maxLostCount, 6)
+}
+
+// countLostRounds returns how many of the first rounds that are due after at are unpublished. All later ones must have prices.
+func countLostRounds(t *testing.T, config *sim.Config, at time.Duration) (lostCount uint64) {
+	t.Helper()
+	result, firstRound := scenarios.RunAttack(t, config), uint64(at/config.Period)+1
+	for firstRound+lostCount < config.Rounds && result.FindRound(firstRound+lostCount) == nil {
+		lostCount++
+	}
+	scenarios.RequirePricedRounds(t, result, firstRound+lostCount, config.Rounds)
+	return lostCount
+}
+
+func expectLostRounds(t *testing.T, bugID string, lostCount, maxLostCount uint64) {
+	t.Helper()
+	var violation error
+	if lostCount > 0 {
+		violation = fmt.Errorf("%d rounds are lost that were due after a quorum had started", lostCount)
+	}
+	knownbug.ExpectAtMost(t, bugID, "the number of lost rounds", lostCount, maxLostCount)
+	knownbug.ExpectFailure(t, bugID, violation)
 }
 
 // The quorum waits for the absent member, and loses the rounds that are due meanwhile.

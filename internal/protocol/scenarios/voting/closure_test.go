@@ -1,6 +1,7 @@
 package voting_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/scenarios"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const (
@@ -165,4 +167,19 @@ func TestMemberThatLosesAProposalFetchesItsProofs(t *testing.T) {
 	})
 	require.EqualValues(t, 2, scenarios.RunAttack(t, config).FindRound(closureRound).SealView)
 	require.Positive(t, victim)
+}
+
+// The faulty members reveal nothing after their two commits. The header of a round that seals such a member lists it as suspected.
+func TestKnownHeaderOmitsAMemberThatWithdrawsItsCommit(t *testing.T) {
+	config, s := newClosureAttack(10, 3)
+	sendOnlyCommits(s, 0)
+	result := scenarios.RunAttack(t, config)
+	header := result.FindRound(closureRound).Round.Header
+	require.Equal(t, chain.Bitmap{0x7f, 0}, header.Counted)
+	require.Positive(t, result.EvidenceCount)
+	var violation error
+	if count := header.Suspected.Count(); count < len(s.Faulty) {
+		violation = fmt.Errorf("the header suspects %d of the %d members that withdrew a commit", count, len(s.Faulty))
+	}
+	knownbug.ExpectFailure(t, "CO402", violation)
 }

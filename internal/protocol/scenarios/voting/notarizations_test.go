@@ -275,7 +275,7 @@ func (a *notarizationAttack) sendInvalidShares(view uint32) {
 
 // Height 3 makes an honest leader the previous leader. At height 5 it gets a notarization instead of the nullification that starts
 // its view, and so proposes late. It also gets invalid shares, and must still keep the role. The control omits both.
-func TestWithheldNotarizationsCannotHaltTheChainAfterAnHonestPreviousLeader(t *testing.T) {
+func TestWithheldNullificationCannotRemoveAnHonestPreviousLeader(t *testing.T) {
 	scenarios.SkipUnlessLong(t)
 	t.Parallel()
 	for seed := range uint64(3) {
