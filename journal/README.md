@@ -171,6 +171,7 @@ Each file records one design decision: the problem, every option with its number
 - [Review of the packed reveals](review-packed-reveals.md)
 - [Review of the views before the parent](review-early-views.md)
 - [Review of the tests that changed after 0.3.0](review-tests-after-0.3.0.md)
+- [Audit of the tests and promises that became weaker since 0.3.0](audit-of-tests-and-promises.md)
 - [Review of the fixes of handovers, the fence and dropped branches](review-handover-and-fence-fixes.md)
 
 ## Tests that were replaced or loosened

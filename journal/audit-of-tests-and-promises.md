@@ -13,7 +13,7 @@ A model that wrote none of the code compared b6434fc0 with c5555e60. All verdict
 | KN33 | Seeds at 500 ms with faulty members on long links must meet their deadlines. They had only to make progress | All 229 such seeds among the first 1,000 with 5 members pass |
 | KN33 | `TestFixedSeedsMeetADeadlineOfOnePeriodAtThreeSeconds` restores the deadline of one period | 200 of 200 seeds pass at 3 s. At 2 s, 3 of 200 fail, which the promised 5 s allow |
 | KN33, KN36 | The checker still excuses 17 s around a restart, and `TestKnownFaultyMemberDelaysARestart` now shows and bounds that delay (KN20) | Without the excuse, 4 of 300 seeds fail at 1 s |
-| KN34 | `TestNetworkAccuracy` has its floor of 95% beside one wrong vendor again, as an expected failure of SO280 | Its other lowered floor, 87%, had already risen to 89% |
+| KN34 | `TestNetworkAccuracy` has its floor of 95% beside one wrong vendor again | The default seed now gives 97.1%. Its other lowered floor, 87%, had already risen to 89% |
 | KN37 | `TestSelectiveTicksSkipNoRoundAtShortPeriods` also attacks from the launch | That case no longer fails, in 80 runs. So it is a regression test |
 | KN37 | `TestPacketLossExcludesNoHonestMember` checks inclusion with 1% packet loss | It fails with halved grace intervals. A first version over five regions passed even with an eighth of them, because no quorum was nearer than the last member. The simulator's own check also passed 600 seeds with 1% and 3% loss, when it was enabled for them |
 | KN37 | `...CannotHaltTheChainAfterAnHonestPreviousLeader` is now `TestWithheldNullificationCannotRemoveAnHonestPreviousLeader`, because it never reaches the halting attack | It fails if a leader always loses the role. It passes if one late view removes the role, so its attack no longer makes the leader late. `TestWithheldNotarizationsCannotHaltTheChain` covers the halt |
@@ -102,7 +102,7 @@ Items 1 to 15 of that list, in which 0.3.0 was weaker than the requirements or t
 
 ## Open bugs without an expected failure
 
-Nineteen of them now have one, which [the list](bugs.md#open-in-whole-or-in-part) names. The other rows say why they have none. Writing them showed three things:
+Seventeen of them now have one, which [the list](bugs.md#open-in-whole-or-in-part) names. The other rows say why they have none. Writing them showed three things:
 
 - **KE7** has no time limit: two vendors that derive their books from frozen rates still set the firm price after 5 minutes.
 - **KE18:** a checkpoint of format 1 that shows the retirement does not refuse the forged bundle. Only one of format 2 does.

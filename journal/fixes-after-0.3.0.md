@@ -61,7 +61,7 @@ So the fixes cost about 5% of the CPU time, and no price age that these runs can
 
 ## Not done
 
-- The weak tests RV17, RV18 and KN31 to KN37 [remain](loosened-tests.md#weak-tests-of-030-that-remain), and their relaxed limits are not restored.
+- Parts of the weak tests KN31 to KN36 [remain](loosened-tests.md#weak-tests-of-030-that-remain).
 - 36 open rows have no expected failure.
 - There was no real power loss of separate machines, no differential test of the API and both SDKs on a live network, and no new table of where the time goes.
 - The reproductions were not all run on the code before the fixes, so some bugs' files can only say by reading that it had them.

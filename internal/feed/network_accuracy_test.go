@@ -223,7 +223,7 @@ func scoreScenario(t *testing.T, name string, hasSameVendors bool) []networkScor
 }
 
 // minFirmShares are just below the least shares of the measured seeds. The default seed makes the busiest vendor wrong.
-var minFirmShares = map[string]float64{"healthy": 0.98, "frozen": 0.89, "frozen_real_rates": 0.81, "one_wrong": 0.925, "depeg": 0.95}
+var minFirmShares = map[string]float64{"healthy": 0.98, "frozen": 0.89, "frozen_real_rates": 0.81, "one_wrong": 0.95, "depeg": 0.95}
 
 // TestNetworkAccuracy streams simulated books to the feeds of 120 members, and certifies their reports with chain.ComputeResults.
 func TestNetworkAccuracy(t *testing.T) {

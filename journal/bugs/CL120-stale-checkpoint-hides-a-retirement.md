@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. The client waits for other endpoints for only 0.5% of the checkpoint's age, from 500 ms, so a slower honest endpoint comes too late. Without any honest endpoint, it is an assumption. [The review](../review-history-proofs.md) calls that wait a trade-off. Waiting for a whole timeout was not tried.
 - **Found by:** a tester of the clients (a model)
-- **Test:** `TestRetiredKeysCannotForgeTheLatestPriceBesideAnHonestEndpoint`, `TestStaleCheckpointHidesNoRetirement`, `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`); `sdk/typescript/test/retired-keys.test.ts`
+- **Test:** `TestRetiredKeysCannotForgeTheLatestPriceBesideAnHonestEndpoint`, `TestStaleCheckpointHidesNoRetirement`, `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`); `sdk/typescript/test/retired-keys.test.ts`; expected failure: `TestKnownRetiredKeysForgeTheLatestPriceBesideASlowEndpoint` (`client`)
 
 **Symptom.** Beside an honest, current endpoint, `oracle watch --from` and both SDKs delivered rounds that retired keys had forged, at 50,000 instead of 100,000.
 

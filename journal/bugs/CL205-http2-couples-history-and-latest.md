@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. At most 4 lists run at once, and on a link that is too slow for those, a latest read can still time out.
 - **Found by:** a tester of the clients (a model)
-- **Test:** `TestHistoryOnASaturatedLinkStopsNoLatestRead`, `TestHungHistoryLeavesAConnectionForTheLatestRound` (`client`); `sdk/typescript/test/transport.test.ts`
+- **Test:** `TestHistoryOnASaturatedLinkStopsNoLatestRead`, `TestHungHistoryLeavesAConnectionForTheLatestRound` (`client`); `sdk/typescript/test/transport.test.ts`; expected failure: `TestKnownFourListsOnASlowLinkStopALatestRead` (`client`)
 
 **Symptom.** After a firewall lost its state, Go's latest reads failed for 20 s beside one read of history a second. On a slow link, 32 such reads made them time out.
 

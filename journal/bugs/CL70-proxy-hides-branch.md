@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. In format 2, each answer is proven against the checkpoint. Format 1 has no such proof.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestOtherBranchServesNoRoundBeforeTheCheckpoint`, `TestOtherBranchServesNoRoundAfterTheCheckpoint` (`client`); `sdk/typescript/test/forks.test.ts`
+- **Test:** `TestOtherBranchServesNoRoundBeforeTheCheckpoint`, `TestOtherBranchServesNoRoundAfterTheCheckpoint` (`client`); `sdk/typescript/test/forks.test.ts`; expected failure: `TestKnownProxyHidesTheOtherBranchOfFormat1` (`client`)
 
 **Symptom.** nginx had cached the checkpoint's round, and the gateway was then rebuilt on the other branch. Both SDKs returned 90,000 instead of 100,000 from a read by round, and no alarm followed. Round robin over one gateway per branch also returned that price.
 

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. In format 2, an endpoint without a proof of descent serves no price. In format 1, the SDKs can still miss a fork.
 - **Found by:** an earlier review (a model)
-- **Test:** `TestOtherBranchServesNoPriceWithoutItsProof`, `TestAttachedProofExposesABranchWhoseHistoryFails`, `TestSlowProofPrecedesTheAnswer`, `TestForkIsSavedIfNoFileCanBeCreated` (`client`); `sdk/typescript/test/forks.test.ts`
+- **Test:** `TestOtherBranchServesNoPriceWithoutItsProof`, `TestAttachedProofExposesABranchWhoseHistoryFails`, `TestSlowProofPrecedesTheAnswer`, `TestForkIsSavedIfNoFileCanBeCreated` (`client`); `sdk/typescript/test/forks.test.ts`; expected failure: `TestKnownOtherBranchOfFormat1ServesItsLatestRound` (`client`)
 
 **Causes and fixes.**
 - Postponed checks died with the process. Go writes them to `FILE.pending` before a newer checkpoint, and TypeScript exports them. The next process waits briefly for their answers.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. In format 2, past rounds and bundles need a proof under unretired keys. In format 1, an offline audit accepts retired keys.
 - **Found by:** an earlier review (a model)
-- **Test:** `TestRetiredKeysCannotForgeABundle`, `TestRetiredKeysCannotForgeHistoryOfTheirTerm`, `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm` (`client`); `sdk/typescript/test/retired-keys.test.ts`
+- **Test:** `TestRetiredKeysCannotForgeABundle`, `TestRetiredKeysCannotForgeHistoryOfTheirTerm`, `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm` (`client`); `sdk/typescript/test/retired-keys.test.ts`; expected failure: `TestKnownRetiredKeysForgeABundleOfFormat1` (`client`)
 
 **Symptom.** Leaked keys of a retired quorum could answer for the first 75 s of the next term, and for any round of their own.
 

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Found by:** a model, by reading the manual and the journal of 0.3.0
-- **Test:** None
+- **Test:** expected failure: `TestKnownFaultyMemberDelaysARestart` (`internal/protocol/scenarios/recovery`)
 
 **Symptom.** Faulty or paused members can add 17 s to a restart. On real processes at 1 s, restarts beside Byzantine members [took 9.8 to 14.4 s](../independent-tests-after-0.3.0.md#recorded-histories).
 

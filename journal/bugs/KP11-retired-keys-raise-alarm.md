@@ -2,7 +2,7 @@
 
 - **State:** narrowed, and otherwise open. Keys that an SDK's checkpoint shows as retired raise no alarm. Leaked keys can still stop a client with an older checkpoint, or a node, for 14 days.
 - **Found by:** an earlier review (a model)
-- **Test:** `TestRecentlyRetiredKeysRaiseNoAlarm`, `TestTwoSuccessorsOfOneCommitteeRaiseTheAlarm` (`client`)
+- **Test:** `TestRecentlyRetiredKeysRaiseNoAlarm`, `TestTwoSuccessorsOfOneCommitteeRaiseTheAlarm` (`client`); expected failure: `TestKnownRetiredKeysStopAClientWithAnOlderCheckpoint` (`client`)
 
 **Symptom.** Within 14 days of their retirement, a quorum's keys certify a second branch. A client or gateway that sees it stops. KE18 covers their forged history.
 

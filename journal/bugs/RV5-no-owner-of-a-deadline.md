@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. Every wait for an entry ends within one [time budget](../time-budget.md). Failed views are outside it, and the cutoff counts a slow seal only in part.
 - **Found by:** a design review (a model), by reading
-- **Test:** `TestRoundWithASlowSealDoesNotWaitForAThinPair`, `TestWithheldEntriesForAThinPairDelayAMinorityOfTheRounds` (`internal/protocol/scenarios/inclusion`)
+- **Test:** `TestRoundWithASlowSealDoesNotWaitForAThinPair`, `TestWithheldEntriesForAThinPairDelayAMinorityOfTheRounds` (`internal/protocol/scenarios/inclusion`); expected failure: `TestKnownSlowSealAndAWithheldRevealMissTheDeadline` (`internal/protocol/scenarios/inclusion`)
 
 **Cause.** Each wait was a duration from the start of its own height, so one fix could cause the next late round.
 

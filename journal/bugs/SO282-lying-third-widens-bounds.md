@@ -2,7 +2,7 @@
 
 - **State:** open. A report that neither estimates nor objects needs a new signed format. Omitting the reach to a quorum's estimates beside a quorum of narrow bounds was not tried. [One variant](../sound-price-rules.md#not-fixed) was measured and not merged. [The equal inputs](../source-limits.md#equal-inputs) show why the present reveals allow no narrower bounds in the worst case.
 - **Found by:** the lab, on real processes
-- **Test:** `TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers`
+- **Test:** `TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers`; expected failure: `TestKnownFaultyThirdBesideAnAbstentionLeavesNoUsableBounds` (`chain`)
 
 Each validator has three of ten vendors, three vendors freeze, and a third of the members report the frozen prices. An honest member with two frozen vendors abstains.
 The honest estimates are then no quorum, and each certified bound reaches the estimates of a quorum. After a fall of 30%, the upper bound is still the frozen price.

@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. Faulty members can no longer remove a firm price, but they can raise its evidence age up to 4 minutes.
 - **Found by:** reading the aggregation, while fixing [three wrong firm prices](../wrong-firm-prices.md)
-- **Test:** `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice`, `TestOldReportsSupportBoundsUnlessAMajorityIsRecent` (`chain`)
+- **Test:** `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice`, `TestOldReportsSupportBoundsUnlessAMajorityIsRecent` (`chain`); expected failure: `TestKnownOneMemberAgesRecentBounds` (`chain`)
 
 A bound is the narrowest one that a majority supports, so its supporters are a bare majority, and its age is that of the oldest. One member of 120 that reported
 exact bounds with an age of an hour made every pair `too_uncertain`, and its bounds too old for a liquidation. No simulated attacker had tried that: all reported the age zero.
