@@ -57,7 +57,7 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
 | [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | open. Dating quotes by the members' clock was not built. It would help a single slow member, but not if most of the weight is slow. | The expected failures `TestKnownLagBesideASlowClockEqualsOneWrongVendor` and `TestKnownAmbiguousInputsSetAWrongPrice` (`internal/feed`) |
 | [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. The last vendor of a rate is fixed, and the known seed of two frozen rates passes. Busy books that follow two frozen rates still outvote the right vendor. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`); expected failure: `TestKnownBusyBooksThatFollowTwoFrozenRatesOutvoteTheRightVendor` (`internal/feed`) |
-| [KE13](bugs/KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | partly fixed. It remains if every upstream lags and misreports the members' clock. The deleted wait of 30 s after each start closed that case. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`) |
+| [KE13](bugs/KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | partly fixed. It remains if every upstream lags and misreports the members' clock. The deleted wait of 30 s after each start closed that case. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`); expected failure: `TestKnownWipedGatewayTrustsAnUpstreamThatLagsAsMuchAsItsClock` (`internal/gateway`) |
 | [SO282](bugs/SO282-lying-third-widens-bounds.md) | A lying third beside a few abstentions leaves no usable bounds | open. A report that neither estimates nor objects needs a new signed format. Omitting the reach to a quorum's estimates beside a quorum of narrow bounds was not tried. | `TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers` (`chain`); expected failure: `TestKnownFaultyThirdBesideAnAbstentionLeavesNoUsableBounds` (`chain`) |
 | [CL120](bugs/CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | partly fixed. The client waits for other endpoints for only 0.5% of the checkpoint's age, from 500 ms, so a slower honest endpoint comes too late. Without any honest endpoint, it is an assumption. | `TestStaleCheckpointHidesNoRetirement` (`client`), `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`); expected failure: `TestKnownRetiredKeysForgeTheLatestPriceBesideASlowEndpoint` (`client`) |
 | [SO211](bugs/SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | partly fixed. Two vendors that are frozen behind 9 or more replicas each still set a firm price after a start without history. | `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks`, and the expected failure `TestKnownManyFrozenReplicasEqualTwoActiveVendors` (`internal/feed`) |
@@ -110,6 +110,9 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CL1123](bugs/CL1123-preempted-range-throws-abort-error.md) | A TypeScript read threw an `AbortError` that its caller had not caused | fixed | `sdk/typescript/test/priority.test.ts` |
+| [CL1122](bugs/CL1122-liquidator-never-catches-up.md) | Below a period of 1 s, the example liquidator never recovered from a skipped round | fixed | `TestWaitForSkippedRoundsCausesNoFurtherWait` (`examples/liquidator/engine`) |
+| [CL1121](bugs/CL1121-typescript-view-never-passes-many-handovers.md) | A TypeScript view never got a round after many handovers on a distant link | fixed | `sdk/typescript/test/many-handovers.test.ts` |
 | [OP1142](bugs/OP1142-automatic-approvals-deadlock.md) | Nodes filled their automatic approvals with different listings, so none had a quorum | fixed | `TestNodesAtTheirLimitApproveTheSameListings` (`internal/proposals`) |
 | [OP1141](bugs/OP1141-later-listing-is-never-checked.md) | Beside 12 unpriced listings, no node checked a later one | fixed | `TestEveryUnpricedListingIsChecked` (`internal/proposals`) |
 | [CO1100](bugs/CO1100-corrected-clock-fences-other-members.md) | A clock that was once ahead prolonged the fence of every other member | fixed | `TestCorrectedClockDoesNotProlongTheFenceOfAnotherMember` (`internal/protocol/scenarios/recovery`) |
