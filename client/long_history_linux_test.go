@@ -25,6 +25,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // A year of 30 s rounds is -rounds 1051200 -handovers 100 -members 120. The store takes 24 bytes for each pair and round.
@@ -251,7 +252,12 @@ func TestCostOfAReadIsIndependentOfTheLengthOfHistory(t *testing.T) {
 		highest := reportCosts(t, name, costs[name])
 		if name == unindexedName {
 			// No later committee records such a delisting, so the proof consists of the committees of version 1.
-			assert.LessOrEqual(t, highest.requestCount, *longHandoverCount/2+5, name)
+			var violation error
+			if highest.requestCount > maxReadRequests {
+				violation = fmt.Errorf("%s: %d requests, expected at most %d", name, highest.requestCount, maxReadRequests)
+			}
+			knownbug.ExpectFailure(t, "CL305", violation)
+			knownbug.ExpectAtMost(t, "CL305", "the request count", highest.requestCount, *longHandoverCount/2+5)
 			continue
 		}
 		assert.LessOrEqual(t, highest.requestCount, maxReadRequests, name)

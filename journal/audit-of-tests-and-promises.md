@@ -10,6 +10,7 @@ A model that wrote none of the code compared b6434fc0 with c5555e60. All verdict
 | RV17 | `TestOverlookedMemberThatHangsInAWriteRejoinsAfterAnAcceptedLoss` stops the overlooked holder at four steps of its writes, in the simulator | It fails if `truncateChain` truncates nothing. No node of an earlier release takes part, because protocol 4 refuses one |
 | RV17 | `TestSlowEntriesAndPacketLossMissNoDeadline` also runs 4 seeds of 8 rounds with 13 members | One round of 120 members takes about 50 s on a busy core, so that case keeps one seed. No mutant was run |
 | RV18 | The expected failures of ambiguous inputs are `TestKnownAmbiguousInputsSetAWrongPrice` and `TestKnownAmbiguousInputsUnpriceAHealthyPair` | The cases and assertions are unchanged |
+| RV18 | `TestCostOfAReadIsIndependentOfTheLengthOfHistory` holds an expected failure of CL305 | It fails once that read needs no more requests than the others |
 | KN33 | Seeds at 500 ms with faulty members on long links must meet their deadlines. They had only to make progress | All 229 such seeds among the first 1,000 with 5 members pass |
 | KN33 | `TestFixedSeedsMeetADeadlineOfOnePeriodAtThreeSeconds` restores the deadline of one period | 200 of 200 seeds pass at 3 s. At 2 s, 3 of 200 fail, which the promised 5 s allow |
 | KN33, KN36 | The checker still excuses 17 s around a restart, and `TestKnownFaultyMemberDelaysARestart` now shows and bounds that delay (KN20) | Without the excuse, 4 of 300 seeds fail at 1 s |
@@ -50,6 +51,15 @@ A model that wrote none of the code compared b6434fc0 with c5555e60. All verdict
 | The simulator's window | It allows a `nullify` vote before the parent is stored. That vote names no block, and `TestNullifyVoteBeforeTheParentIsSyncedAndReplayed` covers it |
 | The simulator's deadline | Weaker after a handover from slow clocks, as the cost of a fix. The changelog now names it |
 | `check/verify` | [The merge](one-checker.md#where-a-rule-is-less-strict-than-one-of-its-predecessors) lists its exemptions. The diff of the liveness, inclusion and member checks shows no other |
+
+### Changed from c5555e60 to 9fb05b06, in the feed and the protocol
+
+| Test | Verdict |
+|---|---|
+| `TestBackupPollReplacesAFailedFinalPoll`, `TestOlderCacheDoesNotReplaceANewerQuote`, `TestMinIntervalExtendsNoAgeLimit` | Weaker, as the cost of SC1's fix, which the changelog names: an older poll gives bounds instead of a firm price |
+| The tests of dispersed venues | Weaker, as the cost of SO281's fix: bounds may be 315 bps apart instead of 205 or 250 |
+| `TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced` | Weaker beside outliers: 693 and 831 reports may lack a firm price, instead of 678 and 775. Its original limit remains an expected failure |
+| The former expected failures of SC1, SC930, SC932, SO607, SO931 and KE21 | Stricter: they require the right result. That of SO931 does so only after 3 minutes, which the guarantees state |
 
 ### Scenarios
 
@@ -102,7 +112,7 @@ Items 1 to 15 of that list, in which 0.3.0 was weaker than the requirements or t
 
 ## Open bugs without an expected failure
 
-Seventeen of them now have one, which [the list](bugs.md#open-in-whole-or-in-part) names. The other rows say why they have none. Writing them showed three things:
+Eighteen of them now have one, which [the list](bugs.md#open-in-whole-or-in-part) names. The other rows say why they have none. Writing them showed three things:
 
 - **KE7** has no time limit: two vendors that derive their books from frozen rates still set the firm price after 5 minutes.
 - **KE18:** a checkpoint of format 1 that shows the retirement does not refuse the forged bundle. Only one of format 2 does.

@@ -10,7 +10,7 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 |---|---|---|---|
 | [KN24](bugs/KN24-restart-of-a-needed-member-loses-a-round.md) | The restart of a member that the quorum needs loses the round in progress | open. It takes a fault beyond the budget, and costs one round | expected failure: `TestKnownRestartOfANeededMemberLosesTheRoundInProgress` (`internal/protocol/replica`) |
 | [CL103](bugs/CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | partly fixed. Beyond 240 concurrent readers without keep-alive, each further one delays the latest price on a new connection by 1 ms. | `TestReadsOnNewConnectionsDelayNoOtherRequestWhileSlotsAreFree`, `TestConnectionsWithoutARequestArePaced`; expected failure: `TestKnownReadsBeyondTheConnectionLimitDelayOtherRequests` (`internal/api/httpserver`) |
-| [CL305](go-sdk-layers.md) | The last price of a pair that was delisted in format 1 is expensive | open. It loads every committee of version 1: 53 requests and 2.8 MB for 50 committees of 120 members. | `TestCostOfAReadIsIndependentOfTheLengthOfHistory` (`client`) |
+| [CL305](go-sdk-layers.md) | The last price of a pair that was delisted in format 1 is expensive | open. It loads every committee of version 1: 53 requests and 2.8 MB for 50 committees of 120 members. | `TestCostOfAReadIsIndependentOfTheLengthOfHistory` (`client`), with an expected failure |
 | [CO120](bugs/CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/protocol/scenarios/inclusion`) |
 | [CO300](overlap.md) | One Byzantine member of 5% slows a LAN | open. Each wait for a withheld entry lasts one unit, which has a floor of 220 ms. | expected failure: `TestKnownWithheldRevealSlowsALAN` (`internal/protocol/scenarios/inclusion`) |
 | [CO312](bugs/CO312-waits-before-an-epoch-boundary.md) | Waits before each epoch boundary add up | partly fixed. In an epoch of fewer than two windows (10 s), the last sample is still late if reveals take over half of the epoch. | `TestEpochBoundariesDelayNoSample`, `TestWaitsForCommitsBuildNoBacklogInShortEpochs`, and the expected failure `TestKnownBoundariesOfShortEpochsDelaySamples` (`internal/protocol/scenarios/pacing`) |
