@@ -110,6 +110,8 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [SO1160](bugs/SO1161-sample-waits-for-timely-polls.md) | A wait for hung polls made timely vendors late | fixed | `TestAnnouncedSampleWaitsOnlyIfMostPollsAreDelayed` (`internal/feed`) |
+| [SO1161](bugs/SO1161-sample-waits-for-timely-polls.md) | Every sample waited for timely polls of over 367 ms | fixed | `TestSlowTimelyPollsDelayNoSample` (`internal/feed`) |
 | [CL1123](bugs/CL1123-preempted-range-throws-abort-error.md) | A TypeScript read threw an `AbortError` that its caller had not caused | fixed | `sdk/typescript/test/priority.test.ts` |
 | [CL1122](bugs/CL1122-liquidator-never-catches-up.md) | Below a period of 1 s, the example liquidator never recovered from a skipped round | fixed | `TestWaitForSkippedRoundsCausesNoFurtherWait` (`examples/liquidator/engine`) |
 | [CL1121](bugs/CL1121-typescript-view-never-passes-many-handovers.md) | A TypeScript view never got a round after many handovers on a distant link | fixed | `sdk/typescript/test/many-handovers.test.ts` |

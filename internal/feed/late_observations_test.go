@@ -178,32 +178,57 @@ func TestEarlySampleContainsTheStartOfAFall(t *testing.T) {
 	}
 }
 
-// The final polls of some of three vendors take 400 ms longer than usual, or never end.
+// SO1160. The final polls of some vendors take longer than usual. A vendor with min_interval cannot be polled again.
 func TestAnnouncedSampleWaitsOnlyIfMostPollsAreDelayed(t *testing.T) {
 	for _, test := range []struct {
-		delayedCount        int
-		delay, expectedWait time.Duration
-		expectedPrice       float64
+		delayedCount, timelyCount int
+		delay, expectedWait       time.Duration
+		expectedPrice             float64
 	}{
-		{1, 400 * time.Millisecond, 0, 100},
-		{2, 400 * time.Millisecond, 200 * time.Millisecond, 100},
-		{2, 3 * time.Second, maxSampleWait, 0},
+		{1, 2, 300 * time.Millisecond, 0, 100},
+		{2, 1, 300 * time.Millisecond, 100 * time.Millisecond, 100},
+		{2, 1, 3 * time.Second, maxExpectedSampleWait, 0},
+		{1, 1, 3 * time.Second, 0, 0},
+		{2, 2, 3 * time.Second, 0, 100},
+		{3, 2, 3 * time.Second, 0, 100},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const sampleAt = 2 * time.Minute
 			var vendors []scriptedVendor
-			for index := range 3 {
+			for index := range test.delayedCount + test.timelyCount {
 				vendors = append(vendors, toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
 					if index < test.delayedCount && elapsed == sampleAt-maxBaseLead {
 						time.Sleep(test.delay)
 					}
 					return bookMap{"X-USD": newStreamQuote(100, elapsed)}
 				})))
+				vendors[index].minInterval = time.Second
 			}
 			requirePrice(t, test.expectedPrice, startScriptedTest(t, vendors...).sampleUntil(sampleAt))
-			require.InDelta(t, test.expectedWait, time.Since(virtualStart)-sampleAt, float64(refreshCheckInterval))
+			require.InDelta(t, test.expectedWait, time.Since(virtualStart)-sampleAt, float64(refreshCheckInterval), "%+v", test)
 			time.Sleep(test.delay)
 		})
+	}
+}
+
+// SO1161. A real timer fires after the announced time.
+func TestSlowTimelyPollsDelayNoSample(t *testing.T) {
+	for _, period := range []time.Duration{time.Second, 2 * time.Second, gapPeriod} {
+		for _, latency := range []time.Duration{370 * time.Millisecond, 450 * time.Millisecond, 570 * time.Millisecond} {
+			synctest.Test(t, func(t *testing.T) {
+				vendor := addLatency(latency, serveBitcoin(100))
+				f := StartMockFeed(t, period, Config{}, MockVendors{"a": vendor, "b": vendor, "c": vendor})
+				for round := range 8 {
+					f.ExpectSample(time.Now().Add(period))
+					time.Sleep(period + 3*time.Millisecond)
+					calledAt := time.Now()
+					if price := SampleFirmPrices(f, []string{"BTC-USD"})[0]; round > 2 {
+						requirePrice(t, 100, price)
+						require.Zero(t, time.Since(calledAt), "period %s, latency %s", period, latency)
+					}
+				}
+			})
+		}
 	}
 }
 

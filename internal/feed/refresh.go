@@ -10,10 +10,17 @@ import (
 // has then preceded it, and the last observations would support only bounds. So would those before final polls that are delayed.
 
 const (
-	// maxExpectedOffset is the distance from its announced time within which the final polls and pings are timely for a sample.
-	maxExpectedOffset = 50 * time.Millisecond
+	// A sample counts as announced from maxExpectedLead before that time until maxExpectedLag after it.
+	maxExpectedLead = 50 * time.Millisecond
+	maxExpectedLag  = 100 * time.Millisecond
 	// maxSampleWait covers the slowest poll that is timely.
 	maxSampleWait = 600 * time.Millisecond
+	// maxExpectedSampleWait is below the least grace interval of a commit, because the other members do not wait.
+	maxExpectedSampleWait = 150 * time.Millisecond
+	// maxAcceptedAge leaves time to take the snapshot. It exceeds maxTimelyLead.
+	maxAcceptedAge = liveness.MaxTimelyAge - 2*refreshCheckInterval
+	// minTimelyCount sources can set a firm price.
+	minTimelyCount = 2
 )
 
 // refreshLateSources requests new observations if a sample needs them, and waits for up to maxSampleWait or 2/5 of the period.
@@ -21,9 +28,16 @@ func (f *Feed) refreshLateSources() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()
-	deadline := now.Add(min(maxSampleWait, f.schedule.period*2/5))
-	isExpected := now.Sub(f.schedule.expectedAt).Abs() <= maxExpectedOffset
-	if !f.needsRefresh(isExpected, deadline) {
+	lag, maxWait := now.Sub(f.schedule.expectedAt), maxSampleWait
+	isExpected := lag >= -maxExpectedLead && lag <= maxExpectedLag
+	if isExpected {
+		maxWait = maxExpectedSampleWait
+	}
+	deadline := now.Add(min(maxWait, f.schedule.period*2/5))
+	// A wait delays the commit, and the timely sources age meanwhile.
+	timelyCount, awaitedCount := f.countSources(deadline)
+	isMostAwaited, hasFewTimely := awaitedCount > timelyCount, awaitedCount > 0 && timelyCount < minTimelyCount
+	if isExpected && (!isMostAwaited || !hasFewTimely) || !isMostAwaited && !hasFewTimely {
 		return
 	}
 
@@ -35,42 +49,46 @@ func (f *Feed) refreshLateSources() {
 			current.reschedule.Notify()
 		}
 	}
-	for time.Now().Before(deadline) && f.needsRefresh(isExpected, deadline) {
+	for awaitedCount > 0 && time.Now().Before(deadline) {
 		f.mutex.Unlock()
 		time.Sleep(refreshCheckInterval)
 		f.mutex.Lock()
+		_, awaitedCount = f.countSources(deadline)
 	}
 }
 
-// needsRefresh reports whether late sources may answer before deadline. At the announced time those must be polled, and at least
-// half of the working sources, so that one slow vendor of three delays no round. It requires f.mutex.
-func (f *Feed) needsRefresh(isExpected bool, deadline time.Time) bool {
-	var workingCount, awaitedCount int
+// countSources returns the numbers of timely sources, and of late ones that may answer before deadline. It requires f.mutex.
+func (f *Feed) countSources(deadline time.Time) (timelyCount, awaitedCount int) {
 	for _, current := range f.sources {
-		if current.failure != nil {
-			continue
+		var isTimely, mayAnswer bool
+		if current.client != nil {
+			isTimely, mayAnswer = f.classifyStream(current)
+		} else {
+			isTimely, mayAnswer = time.Since(current.history.succeededAt) <= maxAcceptedAge, f.mayAnswerPoll(current, deadline)
 		}
-		workingCount++
-		if current.client == nil && f.isPollAwaited(current, deadline) || current.client != nil && !isExpected && f.isPingAwaited(current) {
+		if isTimely {
+			timelyCount++
+		} else if mayAnswer && current.failure == nil {
 			awaitedCount++
 		}
 	}
-	return awaitedCount > 0 && (!isExpected || 2*awaitedCount >= workingCount)
+	return timelyCount, awaitedCount
 }
 
-// isPingAwaited requires f.mutex.
-func (f *Feed) isPingAwaited(streamed *source) bool {
+// classifyStream requires f.mutex. No ping helps a stream whose timestamps lag.
+func (f *Feed) classifyStream(streamed *source) (isTimely, mayAnswer bool) {
 	streamed.table.mutex.Lock()
 	defer streamed.table.mutex.Unlock()
 	reader := f.newSourceReader(streamed, time.Now())
-	return streamed.client.HasActiveConnection() && !reader.isExpired() && min(reader.sourceAge, reader.MeasureStreamAge()) > maxTimelyLead
+	return reader.MeasureStreamAge() <= maxAcceptedAge,
+		reader.sourceAge > maxAcceptedAge && !reader.isExpired() && streamed.client.HasActiveConnection()
 }
 
-// isPollAwaited requires f.mutex.
-func (f *Feed) isPollAwaited(polled *source, deadline time.Time) bool {
+// mayAnswerPoll requires f.mutex.
+func (f *Feed) mayAnswerPoll(polled *source, deadline time.Time) bool {
 	history := &polled.history
 	switch {
-	case time.Since(history.succeededAt) <= maxTimelyLead || history.succeededAt.IsZero():
+	case history.succeededAt.IsZero():
 		return false
 	case history.startedAt.After(history.succeededAt):
 		return time.Since(history.startedAt) <= liveness.MaxTimelyAge && history.startedAt.Add(history.lastLatency).Before(deadline)

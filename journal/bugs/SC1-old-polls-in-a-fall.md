@@ -50,14 +50,14 @@ A stream without a heartbeat in 800 ms has the age of its last change. These par
 | Part | Without it |
 |---|---|
 | A sample at an unannounced time requests new polls and pings, and waits for up to 600 ms or 2/5 of the period | No early round has a firm price |
-| An announced sample waits too, if at least half of the working sources are late polls that may still answer | With 5% of one vendor's responses 300 ms late, 3.7% of the reports were not firm. A wait for any one vendor would delay most rounds of 120 members |
+| An announced sample waits for up to 150 ms, if most sources are late and fewer than two are timely. The first version caused [SO1160 and SO1161](SO1161-sample-waits-for-timely-polls.md) | With 5% of one vendor's responses 300 ms late, 3.7% of the reports were not firm. A wait for any one vendor would delay most rounds of 120 members |
 | One of a stream's pings is sent 600 ms before the announced time | A stream without recent changes is late in some rounds |
 | A source whose `min_interval` is the period skips a poll that would end after the sample | That phase lasts, and every round is late |
 
 A first limit of 400 ms or a fifth of the period was too short for polls of 400 ms, and of 300 ms at a period of 1 s.
 On four real validators, stalls of 0.9 and 1.2 s before a sample gave no missed bound in 3 runs. Polls with a round trip of 300 ms at a period of 1 s gave 21 firm rounds of 21, and 10 with 44 validators on four cores.
 
-**Costs.** The wait blocks the protocol's loop. A backup poll supports only bounds. So do the old responses of a source whose `min_interval` exceeds the period, unless its `max_age` accepts them.
+**Costs.** The wait blocks the protocol's loop. A backup poll supports only bounds, so with two vendors, one delayed final poll costs that round's firm price. The same holds for the old responses of a source whose `min_interval` exceeds the period, unless its `max_age` accepts them.
 Binance has no timestamps, so a backlog of its stream shows only once a ping is overdue. That is the error of one vendor.
 
 **Changed tests.** `TestBackupPollReplacesAFailedFinalPoll`, `TestOlderCacheDoesNotReplaceANewerQuote`, `TestMinIntervalExtendsNoAgeLimit` and `TestCachedAggregatorIsPricedWithinItsAge` required a firm price from polls of 1.2 to 30 s.

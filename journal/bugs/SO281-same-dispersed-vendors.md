@@ -50,4 +50,13 @@ In the traced misses, the three books were mostly 50 to 250 bps to one side of t
 
 The other pairs show how far the venues are apart. Each bound now reaches half of that range, from the highest bid and from the lowest ask. The range is the third largest of any pair, and at most 4%.
 
+Before / after, at real update rates (`dispersed_crash_real` of [the measurement](../variants/rule-costs.patch)):
+
+| Shared vendors, and seeds | Results | Largest miss, bps | Wrongful liquidations | Missed ones | Median width, bps | Bounded |
+|---|--:|---|---|---|---|---|
+| Three, 1000101 to 1000130 | 9,000 | 68 / 16 | 2 / 0 | 5 / 5 | 202 / 238 | 99.91% in both |
+| Five, 1000201 and 1000202 | 4,000 | 7 / 0 | 0 / 0 | 24,377 / 24,840 | 254 / 259 | 99.95% in both |
+
+The eighth largest range was tried first. On the traced seeds it left a miss of 26 bps, and no wrongful liquidation. Three vendors show only a part of the range, so small misses remain, below the 50 bps that the guarantees allow.
+
 **Changed tests.** Four tests with venues 3% apart allow bounds 315 bps apart instead of 205 or 250, and one with 2% allows 210 instead of 205. All still require the true price.

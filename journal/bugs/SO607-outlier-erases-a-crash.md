@@ -38,6 +38,8 @@ A single outlier beside quiet books is the same input.
 | **Cover a spike of up to a factor of 3 until its vendor's next order** | Fixes that seed, at the costs above |
 
 The second option was chosen, because the vendor's next order ends its cost, and a wrong firm price outweighs a point of firm ones.
+On new seeds (1000201 and 1000202), firm / bounded shares fell from 81.27 / 97.05 to 81.00 / 96.65 beside 5% outliers by 1.5, and from 26.35 / 82.58 to 26.32 / 82.23 beside noise.
+They did not change in a healthy market, in a crash, or beside outliers by 10.
 
 **Changed tests.** The model of a safe price in `TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced` had this bug: it trusted quiet books after a vendor's return from a jump. It now requires their orders until that vendor's next one.
 Beside 50% outliers, that explains all 18 abstentions at narrow spreads, and the limit of 5 stays. The bounds of the expected failures in that case rose with the cost:
