@@ -109,3 +109,12 @@ test("neither an authentic round of another height nor an uncertified one raises
     await assert.rejects(client.getLatestRound(), { code: /unverifiable|unavailable/ });
   }
 });
+
+test("checkAge of an earlier snapshot throws the fork", async (context) => {
+  const rounds = [...trustedChain];
+  const { client } = createClient([await startMockNode(context, rounds)], setClock(30));
+  const snapshot = await client.getLatestRound();
+  rounds.splice(0, Infinity, ...otherChain);
+  await assert.rejects(client.getLatestRound(), ForkError);
+  assert.throws(snapshot.checkAge.bind(snapshot), ForkError);
+});

@@ -97,8 +97,9 @@ export class Snapshot {
     return trust.computeAgeMs(this.round, this.timestampMs, nowMs) > genesis.maxAgeMs || genesis.isInFuture(this.round, nowMs);
   }
 
-  /** Throws StaleError, or its subclass FutureError, if the round is stale now. */
+  /** Throws StaleError, or its subclass FutureError, if the round is stale now, and ForkError if the client has seen a fork. */
   checkAge(): void {
+    this.#trust.checkNotForked();
     if (!this.isStale) return;
     const { ageMs } = this;
     throw ageMs > this.#trust.genesis.maxAgeMs ? new StaleError(this, ageMs) : new FutureError(this, ageMs);
@@ -111,7 +112,7 @@ export class Snapshot {
 
   /** Returns a current price. Throws StaleError, NoPriceError, DelistedError, NotListedError or ForkError. */
   getPrice(pair: string): Price {
-    this.#checkCurrent();
+    this.checkAge();
     return this.getHistoricalPrice(pair);
   }
 
@@ -129,7 +130,7 @@ export class Snapshot {
 
   /** Returns a current result, with or without a firm price. Throws StaleError, DelistedError, NotListedError or ForkError. */
   getResult(pair: string): Result {
-    this.#checkCurrent();
+    this.checkAge();
     return this.getHistoricalResult(pair);
   }
 
@@ -157,7 +158,7 @@ export class Snapshot {
 
   /** Returns a current cross rate. Throws as `getPrice` does: NoPriceError names the leg, and NotListedError means no route. */
   getRate(pair: string): Rate {
-    this.#checkCurrent();
+    this.checkAge();
     return this.getHistoricalRate(pair);
   }
 
@@ -181,10 +182,5 @@ export class Snapshot {
   selectPairs(pairs: readonly string[]): Snapshot {
     const results = pairs.flatMap((pair) => this.#results.get(pair) ?? []);
     return new Snapshot(this.header, results, this.#loadedCommittee, this.#trust);
-  }
-
-  #checkCurrent(): void {
-    this.#trust.checkNotForked();
-    this.checkAge();
   }
 }
