@@ -16,19 +16,19 @@ A mutant of the signing rules therefore paid about 40 s for exhaustive searches 
 |---|---|
 | Whole packages, as before | 444 CPU-seconds for every 60th mutant, 38 in all. That suggests about 400 core-minutes for all 2,253, with a wide error |
 | Each test runs alone once, and a mutant runs only the tests that reach it, the quickest first (chosen) | 23 CPU-seconds for the same 38, and 50.5 core-minutes for all. As before, 2,222 are caught and 31 survive |
-| Also, the quick tests of the quickest package come first (chosen) | Not yet measured as a whole |
+| Also, the quick tests of the quickest package come first (chosen) | 38.3 core-minutes for the 2,259 mutants of a later commit, of which the same 31 survive. An endless loop now meets a lower CPU limit first |
 | A stored list of the test that catches each mutant | Not built. The 3,414 runs that ended within 3 s took 7 core-minutes together, so little is left to gain, and the list would need upkeep |
 | A CPU limit relative to the selected tests, and not to their package | Not chosen. 22 endless loops took 32 of the 50.5 core-minutes, but a mutant that only slows a quick test would count as caught |
-| Not running the 31 listed survivors | Not chosen. They cannot fail the command, but their runs show an outdated reason. They cost under 8 core-minutes |
+| Not running the 31 listed survivors | Not chosen. They cannot fail the command, but their runs show an outdated reason. They cost about 7 core-minutes |
 
 A survivor that the list lacks still runs against whole packages, since a test can reach more after other tests than alone.
 
-A wrong guess was that compilation mattered. All mutants already shared one binary for each package, so the command adds only eight builds to Go's cache.
+A wrong guess was that compilation mattered. All mutants already shared one binary for each package, so the command adds only the builds of eight test binaries to Go's cache.
 
 ## The race detector
 
 `SEQUENTIAL_TESTS` in the `Makefile` names 21 tests that the race targets skip. Their goroutines were established by reading the code.
-The only ones that they can start are the workers of `chain.ComputeResults` and of the verification of a batch, which the tests of `chain` run under the detector.
+Apart from the single worker of a search, they can start only the workers of `chain.ComputeResults` and of the verification of a batch, which the tests of `chain` run under the detector.
 Parallel subtests among them share no fixture. `TestEndorsementsKeepOneValueAndRecoverCertifiedRounds` does share one, so it stays.
 
 | Package | User CPU-seconds under the detector, before | After |
