@@ -111,6 +111,8 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
 | [CL1041](bugs/CL1041-check-age-ignores-a-fork.md) | TypeScript's `checkAge` ignored the fork alarm | fixed | `sdk/typescript/test/forks.test.ts` |
+| [CO1170](bugs/CO1170-standby-has-no-revocations.md) | A former standby had no copy of the revocations | fixed | `TestRevocationOfAListingOutlastsTheDecisionFile` (`internal/proposals`) |
+| [CO1172](bugs/CO1172-failover-during-a-restart.md) | A failover at the decision of a restart halted the chain | fixed | `TestNextActiveNodeGetsTheRoundThatOnlyItsPredecessorHas` (`internal/node`) |
 | [SO1160](bugs/SO1161-sample-waits-for-timely-polls.md) | A wait for hung polls made timely vendors late | fixed | `TestAnnouncedSampleWaitsOnlyIfMostPollsAreDelayed` (`internal/feed`) |
 | [SO1161](bugs/SO1161-sample-waits-for-timely-polls.md) | Every sample waited for timely polls of over 367 ms | fixed | `TestSlowTimelyPollsDelayNoSample` (`internal/feed`) |
 | [CL1123](bugs/CL1123-preempted-range-throws-abort-error.md) | A TypeScript read threw an `AbortError` that its caller had not caused | fixed | `sdk/typescript/test/priority.test.ts` |

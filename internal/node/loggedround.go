@@ -9,12 +9,12 @@ import (
 	"github.com/pico-markets/oracle/internal/signer"
 )
 
-// appendRoundRecord adds the newest certified round to the records that replace the log of a separate signer.
+// appendRoundRecord adds the newest round to the records that replace the log of a separate signer.
 // The replacement drops the member's votes for that round, which no peer may have received, and the next active node has another store.
 func (d *driver) appendRoundRecord(records []*wire.Record) []*wire.Record {
 	round := d.loggedRound
 	if round == nil {
-		round = d.store.LatestCertified()
+		round = d.store.Latest()
 	}
 	if d.session == nil || round == nil {
 		return records

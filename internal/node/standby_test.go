@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -18,6 +17,7 @@ import (
 	"github.com/pico-markets/oracle/internal/home/membership"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/signer"
+	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/store/wal"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
@@ -55,14 +55,21 @@ func (f *fixture) waitUntilActive() {
 }
 
 func TestNextActiveNodeGetsTheRoundThatOnlyItsPredecessorHas(t *testing.T) {
-	for _, lackedParentCount := range []int{0, 1} {
-		t.Run(fmt.Sprint("lackedParentCount=", lackedParentCount), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		lackedParentCount int
+		isBase            bool
+	}{"the next round": {}, "a later round": {lackedParentCount: 1}, "the base of a restart": {isBase: true}} {
+		t.Run(name, func(t *testing.T) {
+			lackedParentCount := test.lackedParentCount
 			f := newFixture(t)
 			advanceClock := f.startSigner()
 			var rounds []replica.Published
 			for range lackedParentCount + 1 {
 				round, transcript := f.builder.Extend(chaintest.Options{})
 				rounds = append(rounds, replica.Published{Round: round, Transcript: transcript})
+			}
+			if test.isBase {
+				rounds[0].Round.Certificate = f.builder.Restart(5)
 			}
 			f.startWithoutPeer()
 			f.waitUntilActive()
@@ -77,7 +84,10 @@ func TestNextActiveNodeGetsTheRoundThatOnlyItsPredecessorHas(t *testing.T) {
 			f.startWithoutPeer()
 			f.waitUntilActive()
 			f.machine.emit(&replica.Output{Rounds: rounds[:lackedParentCount]})
-			f.waitForResponse(f.home.Config.API.Listen, fmt.Sprint("/v1/rounds/", len(rounds)), http.StatusOK, "")
+			f.waitUntil("the round of the log", func() bool {
+				stored, err := store.ReadLatestHeader(f.home.DataDirectory)
+				return err == nil && stored != nil && stored.Round == uint64(len(rounds))
+			})
 		})
 	}
 }

@@ -52,13 +52,27 @@ func listRevocations(decisions []decision) []decision {
 	return slices.DeleteFunc(slices.Clone(decisions), func(d decision) bool { return !d.IsRevoked || d.Entry.IsApproved })
 }
 
+// saveRevocations creates no file until there is a revocation.
+func (o *Options) saveRevocations(decisions []decision) error {
+	path, revocations := o.getRevocationFile(), listRevocations(decisions)
+	if _, err := os.Stat(path); err != nil && len(revocations) == 0 {
+		return nil //nolint:nilerr // There is nothing to save or to replace.
+	}
+	return jsonfile.Write(path, decisionsFile{decisionsFormatVersion, revocations}, 0o600)
+}
+
 // restoreDecisions returns the operator's decisions, or only the revocations if DecisionFile is lost.
 func restoreDecisions(options *Options, networkID chain.Hash) ([]decision, error) {
 	if _, err := os.Stat(options.DecisionFile); errors.Is(err, fs.ErrNotExist) {
 		revocations, err := readDecisions(options.getRevocationFile(), networkID)
 		return listRevocations(revocations), err
 	}
-	return readDecisions(options.DecisionFile, networkID)
+	decisions, err := readDecisions(options.DecisionFile, networkID)
+	if err != nil {
+		return nil, err
+	}
+	// The file may come from another node, through the signer, or from an earlier release.
+	return decisions, options.saveRevocations(decisions)
 }
 
 // readDecisions returns prepared decisions, and none if the file does not exist.
@@ -244,10 +258,8 @@ func (s *Service) Revoke(hash chain.Hash) (documentHash chain.Hash, isKnown bool
 
 // replaceDecisions puts decisions into effect only once they are durable.
 func (s *Service) replaceDecisions(decisions []decision) error {
-	if revocations := listRevocations(decisions); len(revocations)+len(listRevocations(s.decisions)) > 0 {
-		if err := jsonfile.Write(s.options.getRevocationFile(), decisionsFile{decisionsFormatVersion, revocations}, 0o600); err != nil {
-			return err
-		}
+	if err := s.options.saveRevocations(decisions); err != nil {
+		return err
 	}
 	if err := s.options.WriteFile(s.options.DecisionFile, decisionsFile{decisionsFormatVersion, decisions}, 0o600); err != nil {
 		return err

@@ -146,6 +146,14 @@ func TestRevocationOfAListingOutlastsTheDecisionFile(t *testing.T) {
 	n.exchangeAnnouncements()
 	require.False(t, node.findDecision(id).Entry.IsApproved)
 
+	// A standby has only the file that the signer has kept.
+	_, _, err = node.Revoke(id)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(node.options.getRevocationFile()))
+	n.startNode(node, node.options)
+	restoreBackup()
+	require.True(t, node.findDecision(id).IsRevoked)
+
 	// An approval ends the revocation, and is not restored.
 	n.approve(listing, n.nodes[:1])
 	restoreBackup()

@@ -2468,7 +2468,7 @@ type Record_PassedHeights struct {
 }
 
 type Record_Round struct {
-	// Only at a separate signer: the newest certified chain.Round of the node that has replaced the log. The machine does not get it.
+	// Only at a separate signer: the newest chain.Round of the node that has replaced the log. The machine does not get it.
 	Round []byte `protobuf:"bytes,12,opt,name=round,proto3,oneof"`
 }
 
