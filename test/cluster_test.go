@@ -219,12 +219,31 @@ func (c *cluster) readUntil(id int, description string, isLast func(*client.Snap
 	}
 }
 
-// requireProgress waits until each of ids serves a priced round that is sampled from now on and counts all of them.
-func (c *cluster) requireProgress(ids ...int) (latest *client.Snapshot) {
+// checkEachNode runs check for all ids at once. The chain grows meanwhile, so in turn each pass over it would prolong the next.
+func (c *cluster) checkEachNode(ids []int, check func(c *cluster, index int)) {
 	c.t.Helper()
-	firstRound := c.getNextRound()
-	for _, id := range ids {
-		latest = c.readUntil(id, fmt.Sprint("a new priced round that counts ", ids), func(snapshot *client.Snapshot) bool {
+	var checks sync.WaitGroup
+	for index, id := range ids {
+		checks.Go(func() {
+			c.t.Run(fmt.Sprint("node=", id), func(t *testing.T) {
+				scoped := *c
+				scoped.t = t
+				check(&scoped, index)
+			})
+		})
+	}
+	checks.Wait()
+	if c.t.Failed() {
+		c.t.FailNow()
+	}
+}
+
+// requireProgress waits until each of ids serves a priced round that is sampled from now on and counts all of them.
+func (c *cluster) requireProgress(ids ...int) *client.Snapshot {
+	c.t.Helper()
+	firstRound, snapshots := c.getNextRound(), make([]*client.Snapshot, len(ids))
+	c.checkEachNode(ids, func(c *cluster, index int) {
+		snapshots[index] = c.readUntil(ids[index], fmt.Sprint("a new priced round that counts ", ids), func(snapshot *client.Snapshot) bool {
 			for _, counted := range ids {
 				if index := snapshot.Committee.FindMember(c.Members[counted].PublicKey); index < 0 || !snapshot.Header.Counted.Has(index) {
 					return false
@@ -232,8 +251,8 @@ func (c *cluster) requireProgress(ids ...int) (latest *client.Snapshot) {
 			}
 			return snapshot.Header.Round >= firstRound && snapshot.WireRound().Results[0].IsPriced()
 		})
-	}
-	return latest
+	})
+	return snapshots[len(ids)-1]
 }
 
 // waitForState also waits until an active member votes, which it does not just after a loss of its log.

@@ -137,18 +137,18 @@ func (c *cluster) startRecorder() {
 }
 
 // listTruncatedRounds reads every round up to the newest served one from each of ids, and returns the served ones that are now unknown.
-func (c *cluster) listTruncatedRounds(ids ...int) (truncated []uint64) {
+func (c *cluster) listTruncatedRounds(ids ...int) []uint64 {
 	c.t.Helper()
-	served := c.recorder.listServedRounds()
-	for number := uint64(1); number <= slices.Max(served); number++ {
-		for _, id := range ids {
-			if _, code := c.waitForAnswer(id, number); code == schema.CodeUnknown && slices.Contains(served, number) {
-				truncated = append(truncated, number)
+	served, truncated := c.recorder.listServedRounds(), make([][]uint64, len(ids))
+	c.checkEachNode(ids, func(c *cluster, index int) {
+		for number := uint64(1); number <= slices.Max(served); number++ {
+			if _, code := c.waitForAnswer(ids[index], number); code == schema.CodeUnknown && slices.Contains(served, number) {
+				truncated[index] = append(truncated[index], number)
 			}
 		}
-	}
+	})
 	require.Empty(c.t, c.recorder.listViolations())
-	return slices.Compact(truncated)
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(truncated...))))
 }
 
 // waitForAnswer returns round number of node id, or the code `skipped` or `unknown`.
