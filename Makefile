@@ -68,9 +68,10 @@ race-feed:
 faultproxy:
 	go test ./internal/faulttest/faultproxy -seeds 100 -durations
 
-# The TypeScript SDK likewise. Needs `make typescript` first.
+# The TypeScript SDK likewise. Needs `make typescript` first. The 15 clients of a case share one thread, and need up to 4 s of
+# a fast core. On a slower one, FAULTPROXY_FLAGS="-request-timeout 15s" scales all faults and limits.
 faultproxy-typescript:
-	cd sdk/typescript && npm run test:faultproxy
+	cd sdk/typescript && npm run test:faultproxy -- $(FAULTPROXY_FLAGS)
 
 # Power losses and rolling restarts on real processes, which must skip no round.
 deadlines:

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/faulttest/faultproxy"
 	"github.com/pico-markets/oracle/internal/faulttest/faultproxy/testcase"
@@ -34,6 +35,7 @@ var (
 	tsRunner    = flag.String("typescript", "", "the command of the TypeScript runner")
 
 	checksDurations = flag.Bool("durations", false, "also limit the duration of each read, which needs an idle machine")
+	requestTimeout  = flag.Duration("request-timeout", client.DefaultRequestTimeout, "the timeout to which all faults and limits scale")
 )
 
 func TestGoSDKBesideAFaultyEndpoint(t *testing.T) {

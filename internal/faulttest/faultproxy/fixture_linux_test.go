@@ -97,9 +97,9 @@ func newHonestFixture(t *testing.T, network *apitest.Network, checkpoint string)
 		network: network, honestURL: honest, currentCheckpoint: readCheckpoint(t, network, honest),
 		input: testcase.Case{
 			Genesis: string(genesis), NetworkID: network.Genesis.NetworkID().String(), Checkpoint: checkpoint,
-			NowMs: network.Now().UnixMilli(), RequestTimeoutMs: client.DefaultRequestTimeout.Milliseconds(),
+			NowMs: network.Now().UnixMilli(), RequestTimeoutMs: requestTimeout.Milliseconds(),
 		},
-		options: faultproxy.Options{Upstream: honest, Timeout: client.DefaultRequestTimeout, Headers: listHeaders(network)},
+		options: faultproxy.Options{Upstream: honest, Timeout: *requestTimeout, Headers: listHeaders(network)},
 	}
 }
 
