@@ -14,8 +14,8 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [CO120](bugs/CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/protocol/scenarios/inclusion`) |
 | [CO300](overlap.md) | One Byzantine member of 5% slows a LAN | open. Each wait for a withheld entry lasts one unit, which has a floor of 220 ms. | expected failure: `TestKnownWithheldRevealSlowsALAN` (`internal/protocol/scenarios/inclusion`) |
 | [CO312](bugs/CO312-waits-before-an-epoch-boundary.md) | Waits before each epoch boundary add up | partly fixed. In an epoch of fewer than two windows (10 s), the last sample is still late if reveals take over half of the epoch. | `TestEpochBoundariesDelayNoSample`, `TestWaitsForCommitsBuildNoBacklogInShortEpochs`, and the expected failure `TestKnownBoundariesOfShortEpochsDelaySamples` (`internal/protocol/scenarios/pacing`) |
-| [CO313](catch-up-without-rounds.md#what-remains) | A lagging node stays behind | partly fixed. Validators and gateways continue after any rounds and restarts that every honest disk has lost. By reading, a gateway still waits if it keeps none of its rounds, and two cases of validators need a further restart or a crash during the jump. | `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`), `TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost` (`internal/gateway`) |
-| [CO314](pacing-clock.md) | Late rounds at short periods | open. About one random seed in 1,500 with 5 members fails at 1 s or 500 ms: by KP15, by backlogs after a recovery, or by a fence that [outlasts a stall by a window](costs-of-a-start.md#the-untraced-seed-of-co314). | `oracle-sim trace 90227 --members 5 --period 1s` at efba6887, and `oracle-sim trace 6301233 --members 4 --period 500ms`, where clocks 29 s apart beside a faulty member unprice rounds (KP16) |
+| [CO313](catch-up-without-rounds.md#what-remains) | A lagging node stays behind | partly fixed. Validators and gateways continue after any rounds and restarts that every honest disk has lost. By reading, a gateway still waits if it keeps none of its rounds, and two cases of validators need a further restart or a crash during the jump. None of these has been reproduced, so they have no expected failure. | `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`), `TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost` (`internal/gateway`) |
+| [CO314](pacing-clock.md) | Late rounds at short periods | open. About one random seed in 1,500 with 5 members fails at 1 s or 500 ms: by KP15, by backlogs after a recovery, or by a fence that [outlasts a stall by a window](costs-of-a-start.md#the-untraced-seed-of-co314). | expected failure: `TestKnownUnprovenSlowClockUnpricesTheRoundsOfABacklog` (`internal/protocol/scenarios/pacing`), where clocks 29 s apart beside a faulty member unprice 64 rounds (KP16) |
 | [CO316](cpu-per-round.md) | Rounds of 4,000 pairs back up on a saturated machine (also SC4) | partly fixed. With [packed reveals](reveals-on-disk.md), 120 validators of 4,000 pairs at 1 s keep up on one shared disk. A backlog still does not drain while an overload lasts. | `TestValidatorsThatStartTogetherSaveInDifferentRounds` (`internal/feed`), `TestPackedRevealsAreRestoredFromTheLogAndTheTranscript` (`internal/node`); expected failure: `TestKnownSlowDisksQueueRounds` (`internal/protocol/scenarios/load`) |
 | [CO1020](bugs/CO1020-skipping-ticks-split-later-slots.md) | After a stall, faulty members can amplify an old tick, and unprice a later round | open. A patch exists | expected failure: `TestKnownTicksThatSkipRoundsSplitALaterSlot` (`internal/protocol/scenarios/pacing`) |
 | [CO832](wide-rounds.md#what-remains) | At 16,384 pairs and 1 s, the first reveal of a connection takes a period of the uplink, and each led view waits 3.3 s | open | expected failure: `TestKnownFirstRevealOfAConnectionFillsTheUplink` (`internal/p2p/reportcode`). The waits have none |

@@ -137,3 +137,17 @@ func TestCommitsOfAMinorityDuringAnOutageCostNoPrices(t *testing.T) {
 	knownbug.ExpectAtMost(t, "KP4", "the number of 21 outages that unprice a round", len(violations), 4)
 	knownbug.ExpectFailure(t, "KP4", errors.Join(violations...))
 }
+
+// Two honest clocks are 26 and 29 s ahead of the third. The faulty member claims a slow clock, and proves it to neither.
+func TestKnownUnprovenSlowClockUnpricesTheRoundsOfABacklog(t *testing.T) {
+	t.Parallel()
+	result, err := sim.Run(sim.GenerateWithPeriod(6301233, 4, 500*time.Millisecond))
+	require.NoError(t, err)
+	var violation error
+	if result.Violation != nil {
+		require.Equal(t, sim.InvariantInclusion, result.Violation.Invariant)
+		violation = result.Violation
+	}
+	knownbug.ExpectFailure(t, "CO314", violation)
+	knownbug.ExpectAtMost(t, "CO314", "the number of rounds without a price", len(scenarios.ListUnpricedRounds(result)), 70)
+}
