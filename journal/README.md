@@ -143,6 +143,8 @@ Each file records one design decision: the problem, every option with its number
 - [Model-made trial of the manual](manual-trial.md)
 - [The first fixes after 0.3.0](fixes-after-0.3.0.md)
 - [Speed and limits after 0.3.0](speed-after-0.3.0.md)
+- [Independent test of the core at c5555e60](test-of-the-core-at-c5555e60.md)
+- [Independent tests of the clients and the tools at c5555e60](tests-of-clients-and-tools-at-c5555e60.md)
 - [Independent tests after 0.3.0](independent-tests-after-0.3.0.md)
 - [Review of bounds, restarts and history proofs](review-bounds-and-restarts.md)
 - [Review of the SDKs, gateway, store and node](review-clients-and-nodes.md)
