@@ -46,6 +46,7 @@ RACE_FLAGS = -race -skip '^($(subst $() ,|,$(SEQUENTIAL_TESTS)))$$'
 # A simulation runs on one goroutine, and the packages of simulator tests take 6 minutes under the race detector.
 race:
 	go test $(RACE_FLAGS) -timeout 30m $(filter-out $(shell go list $(SIMULATION_PACKAGES) $(HEAVY_PACKAGES) $(PROCESS_PACKAGES) ./client),$(shell go list ./...))
+	go test -race ./internal/faulttest/faultproxy -run RunningView
 
 # Compiles the tests, so that no compiler runs beside those with timeouts in real time.
 compile-tests:

@@ -74,10 +74,10 @@ Every stage with real timeouts was then run under such steal, mostly beside othe
 
 | Observation | Cause | Change |
 |---|---|---|
-| All 8 gateway cases of `faultproxy` timed out under the race detector, on a disk and in memory alike. Without it they took 3 to 9 s | The runners are built without the detector. It slowed only the test's own process, which mostly encodes inflated JSON: 70 core-seconds instead of 20 | `make race` omits the three packages whose programs are separate processes. They still run without it. Their in-process API server and Go clients have race tests in their own packages, but no longer under these faults |
+| All 8 gateway cases of `faultproxy` timed out under the race detector, on a disk and in memory alike. Without it they took 3 to 9 s | The runners are built without the detector. It slowed only the test's own process, which mostly encodes inflated JSON: 70 core-seconds instead of 20 | `make race` omits the three packages whose programs are separate processes. They still run without it. A review found that this dropped the only race test of a Go view on several threads, so that one stays. The other in-process clients now have race tests only in their own package |
 | With 32 tests at once on 6 cores, 20 tests of the manual and 14 of the node failed together | A test network uses about 0.4 cores for as long as it runs, so an overload sustains itself. CI admitted 12 packages of 32 tests each | 4 packages of 6 tests each. The tests are compiled in the first stage |
-| A sync took up to 1.6 s beside 200 nodes | They share one disk | Temporary files are in memory. The store's race tests and the lab still use the disk |
-| Four disk-fault tests exceeded Go's 10 minutes | After each fault they read the whole chain from each node in turn, and the chain grows meanwhile. Each pass therefore prolongs the next by a factor | The nodes are read at once, with the same checks |
+| A sync took up to 1.6 s beside 200 nodes | They share one disk | Temporary files are in memory. The store's race tests and the lab still use the disk, and `make deadlines` no longer pays for its syncs |
+| Four disk-fault tests exceeded Go's 10 minutes | After each fault they read the whole chain from each node in turn, and the chain grows meanwhile. Each pass therefore prolongs the next by a factor | The nodes are read at once, with the same checks. The package then took 192 s at 47% steal |
 | The TypeScript cases of `faultproxy` failed even alone, and some accepted retired keys after the honest endpoint had timed out | The 15 clients of a case share one thread, and took 10 s of it, against a timeout of 5 s. Pairings were 6 s of that | The clients of a process share verified signatures, which cut one scenario's slowest read from 9.9 to 3.8 s. The inflated cases still took up to 14 s, so CI scales the timeout, the faults and the limits by 3. `make faultproxy-typescript` keeps the original scale |
 | `make lab`, `make deadlines` and the Go cases of `faultproxy` passed at 37% to 46% steal on 23 cores. The first two failed on 6 shared cores | | None |
 
