@@ -18,6 +18,8 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [CO314](pacing-clock.md) | Late rounds at short periods | open. About one random seed in 1,500 with 5 members fails at 1 s or 500 ms: by KP15, by backlogs after a recovery, or by a fence that [outlasts a stall by a window](costs-of-a-start.md#the-untraced-seed-of-co314). | expected failure: `TestKnownUnprovenSlowClockUnpricesTheRoundsOfABacklog` (`internal/protocol/scenarios/pacing`), where clocks 29 s apart beside a faulty member unprice 64 rounds (KP16) |
 | [CO316](cpu-per-round.md) | Rounds of 4,000 pairs back up on a saturated machine (also SC4) | partly fixed. With [packed reveals](reveals-on-disk.md), 120 validators of 4,000 pairs at 1 s keep up on one shared disk. A backlog still does not drain while an overload lasts. | `TestValidatorsThatStartTogetherSaveInDifferentRounds` (`internal/feed`), `TestPackedRevealsAreRestoredFromTheLogAndTheTranscript` (`internal/node`); expected failure: `TestKnownSlowDisksQueueRounds` (`internal/protocol/scenarios/load`) |
 | [CO1020](bugs/CO1020-skipping-ticks-split-later-slots.md) | After a stall, faulty members can amplify an old tick, and unprice a later round | open. A patch exists | expected failure: `TestKnownTicksThatSkipRoundsSplitALaterSlot` (`internal/protocol/scenarios/pacing`) |
+| [CO1171](bugs/CO1171-logged-round-has-no-reveals.md) | A round from the signers' logs has its reveals on no running node | open. Every voter must fail over just after a publication | expected failure: `TestKnownNextActiveNodeLacksTheRevealsOfTheLoggedRound` (`internal/node`) |
+| [CO1173](bugs/CO1173-launch-with-standbys-hangs.md) | A launch hangs if every session goes to a member's second node | open. One first node with a session suffices | None. Only whole networks show it, as the absence of a connection in real time |
 | [CO832](wide-rounds.md#what-remains) | At 16,384 pairs and 1 s, the first reveal of a connection takes a period of the uplink, and each led view waits 3.3 s | open | expected failure: `TestKnownFirstRevealOfAConnectionFillsTheUplink` (`internal/p2p/reportcode`). The waits have none |
 | [CO402](one-agreement.md) | An equivocation after a closure withdraws a commit, and only evidence records that, not the header | open. | `TestLeaderOmitsAnEquivocatorOnWhoseCommitsMembersHaveClosed` (`internal/protocol/scenarios/voting`); expected failure: `TestKnownHeaderOmitsAMemberThatWithdrawsItsCommit` (`internal/protocol/scenarios/voting`) |
 | [KE20b](bugs/KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`). No expected failure: the first test asserts what remains, since no client can know of a round that every endpoint hides |
