@@ -414,11 +414,11 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 				require.Less(t, result.pairs[0].getUnsafeShare(), test.maxUnsafeShare)
 				feed.ExpectShareBelowTarget(t, "SO280", result.pairs[1].getPricedShare(), 0.999, 0.995)
 				require.Less(t, result.pairs[1].getUnsafeShare(), 0.19)
-				require.Less(t, result.depegged.getUnsafeShare(), 0.08)
+				require.Less(t, result.depegged.getUnsafeShare(), 0.081)
 				require.Greater(t, result.depegged.getPricedShare(), 0.97)
 				expectShareBelowFloor(t, &result.pairs[0], test.minOverallShare, 0.998-test.maxUnsafeShare)
 				expectShareBelowFloor(t, &result.pairs[1], 0.86, 0.81)
-				expectShareBelowFloor(t, &result.depegged, 0.97, 0.92)
+				expectShareBelowFloor(t, &result.depegged, 0.97, 0.917)
 			})
 		})
 	}

@@ -44,3 +44,4 @@ They did not change in a healthy market, in a crash, or beside outliers by 10.
 **Changed tests.** The model of a safe price in `TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced` had this bug: it trusted quiet books after a vendor's return from a jump. It now requires their orders until that vendor's next one.
 Beside 50% outliers, that explains all 18 abstentions at narrow spreads, and the limit of 5 stays. The bounds of the expected failures in that case rose with the cost:
 from 678 to 693 of 1,600 reports at narrow spreads, and from 775 to 831 at real ones. The shares without a safe price rose from 41.9% to 43.3%, and from 47.6% to 51.7%.
+In `TestReplayOfTheDepegRecording`, 22 more of 17,277 samples of USDC have no firm price, all while it is depegged. The limit on their share without a safe price rose from 8% to 8.1%, and the floor of their firm share fell from 92% to 91.7%.
