@@ -169,6 +169,7 @@ Each file records one design decision: the problem, every option with its number
 - [Review of the vote routing and of the announced sets](review-votes.md)
 - [Review of the time budget, the scheduling rounds and the large rounds](review-time-budget.md)
 - [Review of the rules for gaps, late observations and dispersion](review-late-observations.md)
+- [Review of the sample's wait, and of the fixes of late observations, dispersion and spikes](review-refresh-and-spikes.md)
 - [Review of serving thousands of pairs](review-serving-large-rounds.md)
 - [Review of the packed reveals](review-packed-reveals.md)
 - [Review of the views before the parent](review-early-views.md)

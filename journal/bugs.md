@@ -52,6 +52,7 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [SO283](bugs/SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`); expected failure: `TestKnownOneMemberAgesRecentBounds` (`chain`) |
 | [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`). No expected failure: the missing prices are not traced, and no input reproduces them |
 | [SC930](bugs/SC930-future-timestamp-makes-a-stream-late.md) | One timestamp from the future makes a timely stream late | partly fixed. Timestamps that stay ahead for 30 s, or that step ahead while the local clock is over 1 s off, still make their source late. | `TestFutureTimestampsMakeNoLaterObservationLate`, and the expected failure `TestKnownFutureTimestampsOfAMinuteMakeAStreamLate` (`internal/feed`) |
+| [SO1162](bugs/SO1162-distant-quiet-streams-at-short-periods.md) | Quiet, distant streams are late at a period of 500 ms | open | The expected failure `TestKnownHeartbeatOfADistantStreamIsLateAtAShortPeriod` (`internal/feed/stream`) |
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | partly fixed. A reachable gateway or non-member now prevents it. Without one, an unreviewed proof says that no rule keeps both Agreement and Deadline | `TestGatewayKeepsOldDisksWithSlowClocksFromSigningARoundAgain` (`internal/protocol/replica`), and the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | partly fixed. It remains at the first start after an upgrade from 0.3.0, and probably after several lost logs within 34 s. Those have no expected failure | `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`) |

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"runtime"
@@ -12,6 +13,9 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // deadlineRecorder is a socket without data, which records when its reader wakes.
@@ -54,6 +58,43 @@ func TestPingPrecedesEachAnnouncedSample(t *testing.T) {
 				}
 				require.LessOrEqual(t, time.Since(lastPingAt), pingLead+pingTolerance, "period of %d ms", period)
 			}
+		})
+	}
+}
+
+// Each ping is answered after roundTrip. Package feed counts a stream without recent changes as late beyond maxHeartbeatAge.
+func TestKnownHeartbeatOfADistantStreamIsLateAtAShortPeriod(t *testing.T) {
+	const roundTrip, maxHeartbeatAge, sampleCount = 520 * time.Millisecond, 800 * time.Millisecond, 20
+	for _, period := range []time.Duration{time.Second, 500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			pings, answeredPings := &pacer{}, make(chan time.Time, 1000)
+			go func() {
+				for sentAt := time.Now(); ctxtime.Sleep(t.Context(), roundTrip); sentAt = time.Now() {
+					answeredPings <- sentAt
+					pings.waitForNextPing(t.Context(), sentAt)
+				}
+			}()
+			heartbeatAt, lateCount := time.Now(), 0
+			for index := -2; index < sampleCount; index++ {
+				pings.setSampleTime(time.Now().Add(period))
+				time.Sleep(period)
+				for synctest.Wait(); len(answeredPings) > 0; {
+					heartbeatAt = <-answeredPings
+				}
+				if index >= 0 && time.Since(heartbeatAt) > maxHeartbeatAge {
+					lateCount++
+				}
+			}
+			if period == time.Second {
+				require.Zero(t, lateCount)
+				return
+			}
+			var violation error
+			if lateCount > 0 {
+				violation = fmt.Errorf("the heartbeat is over %s old in %d of %d samples", maxHeartbeatAge, lateCount, sampleCount)
+			}
+			knownbug.ExpectFailure(t, "SO1162", violation)
+			knownbug.ExpectAtMost(t, "SO1162", "the number of late samples", lateCount, 15)
 		})
 	}
 }
