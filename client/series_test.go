@@ -260,3 +260,23 @@ func TestUnverifiedHistoryRejectsAPageThatDoesNotAdvance(t *testing.T) {
 		assert.ErrorIs(t, err, client.ErrUnverifiable)
 	}
 }
+
+func TestCandlesBeforeAndAfterAMissingRoundAreComplete(t *testing.T) {
+	t.Parallel()
+	const missingRound = 7
+	network := newNetwork(12)
+	nodeURL := startDishonestNode(t, network, "/v1/rounds", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if from, limit := parseParameter(r, "from"), parseParameter(r, "limit"); from > 0 && limit > 1 &&
+			from <= missingRound && missingRound < from+limit {
+			http.Error(w, `{"error":{"code":"syncing","message":"a round is missing"}}`, http.StatusServiceUnavailable)
+		} else {
+			honest.ServeHTTP(w, r)
+		}
+	})
+	oracle := newClient(t, network, client.Options{RequestTimeout: time.Minute}, nodeURL)
+	query := client.CandleQuery{Pair: "BTC-USD", From: getTime(500), To: getTime(11_500), Interval: 4 * time.Second}
+	candles, err := collectRows(oracle.ReadCandles(t.Context(), query))
+	require.NoError(t, err)
+	require.Len(t, candles, 3)
+	require.Equal(t, []bool{true, false, true}, []bool{candles[0].IsComplete, candles[1].IsComplete, candles[2].IsComplete})
+}

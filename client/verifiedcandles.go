@@ -25,8 +25,13 @@ func (c *Client) iterateVerifiedCandles(ctx context.Context, request candleReque
 		}
 		err := c.checkHistoryAccess(ctx)
 		for err == nil && !isStopped && rest.window.fromMs < min(rest.window.toMs, rest.newest.TimestampMs+1) {
-			err = c.computeCandles(ctx, rest, visit)
-			if errors.Is(err, ErrPruned) || apiclient.GetErrorCode(err) == schema.CodeUnavailable {
+			if err = c.computeCandles(ctx, rest, visit); isMissingRound(err) {
+				// A page fails as a whole, so the missing round may follow the current candle.
+				current := rest
+				current.window.toMs = min(rest.window.toMs, rest.window.fromMs+rest.intervalMs)
+				err = c.computeCandles(ctx, current, visit)
+			}
+			if isMissingRound(err) {
 				err = c.visitIncompleteCandles(ctx, rest, visit)
 			}
 		}
@@ -34,6 +39,11 @@ func (c *Client) iterateVerifiedCandles(ctx context.Context, request candleReque
 			yield(Candle{}, err)
 		}
 	}
+}
+
+func isMissingRound(err error) bool {
+	code := apiclient.GetErrorCode(err)
+	return errors.Is(err, ErrPruned) || code == schema.CodeUnavailable || code == schema.CodeSyncing
 }
 
 // computeCandles visits the candles of request, whose window must start no later than its newest round.

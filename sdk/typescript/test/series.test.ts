@@ -71,7 +71,7 @@ test("a forged candle fails over to the next endpoint", async (context) => {
     );
     assert.deepEqual(
       errors.map(({ code }) => code),
-      ["pruned", "pruned", "unverifiable"],
+      ["pruned", "pruned", "pruned", "pruned", "unverifiable"],
       name,
     );
   }

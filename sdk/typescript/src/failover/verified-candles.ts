@@ -53,14 +53,22 @@ async function* computeCandles(reader: Reader, window: PairWindow, query: Candle
 /** Where no endpoint has a round, it yields the endpoints' claims as incomplete candles, up to the next that is claimed to be complete. */
 async function* iterateKnownCandles(reader: Reader, window: PairWindow, query: CandleQuery, signal: Signal) {
   const { intervalMs, newest } = query;
+  let isSingle = false;
   for (let { fromMs } = window; fromMs < Math.min(window.toMs, newest.timestamp_ms + 1);) {
+    const toMs = isSingle ? Math.min(window.toMs, fromMs + intervalMs) : window.toMs;
     try {
-      for await (const candle of computeCandles(reader, { ...window, fromMs }, query, signal)) {
+      for await (const candle of computeCandles(reader, { ...window, fromMs, toMs }, query, signal)) {
         fromMs += intervalMs;
         yield candle;
       }
     } catch (error) {
-      if (!listCauses(error).some((cause) => cause instanceof PrunedError || hasApiCode(cause, "unavailable"))) throw error;
+      if (!listCauses(error).some((cause) => cause instanceof PrunedError || hasApiCode(cause, "unavailable", "syncing")))
+        throw error;
+      // A page fails as a whole, so the missing round may follow the current candle.
+      if (!isSingle) {
+        isSingle = true;
+        continue;
+      }
       const { items } = await readCandlePage(reader, { ...window, fromMs }, query, true, signal);
       for (const [index, candle] of items.entries()) {
         if (index > 0 && (candle.isComplete || candle.startMs + intervalMs > newest.timestamp_ms)) break;
@@ -68,6 +76,7 @@ async function* iterateKnownCandles(reader: Reader, window: PairWindow, query: C
         yield { ...candle, isComplete: false };
       }
     }
+    isSingle = false;
   }
 }
 
