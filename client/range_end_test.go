@@ -98,6 +98,9 @@ func TestRangeOfAMisspelledPairIsNotListed(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrNotListed, name)
 		require.NotErrorIs(t, err, client.ErrUnavailable, name)
 	}
+	query := client.CandleQuery{Pair: "BCT-USD", From: getTime(50_000), To: getTime(60_000), Interval: time.Second}
+	_, err := collectRows(oracle.ReadCandles(newContext(t), query))
+	require.ErrorIs(t, err, client.ErrNotListed)
 }
 
 func TestCandlesThatNoEndpointHasHideNoLaterOnes(t *testing.T) {

@@ -24,6 +24,9 @@ func (c *Client) iterateVerifiedCandles(ctx context.Context, request candleReque
 			return !isStopped
 		}
 		err := c.checkHistoryAccess(ctx)
+		if err == nil && rest.window.fromMs > rest.newest.TimestampMs {
+			err = c.findNeverListedError(ctx, rest.window.pair)
+		}
 		for err == nil && !isStopped && rest.window.fromMs < min(rest.window.toMs, rest.newest.TimestampMs+1) {
 			if err = c.computeCandles(ctx, rest, visit); isMissingRound(err) {
 				// A page fails as a whole, so the missing round may follow the current candle.
