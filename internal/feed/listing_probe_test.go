@@ -142,6 +142,7 @@ func TestKnownProbeWithItsOwnSymbolsExceedsMinIntervalAtAShortPeriod(t *testing.
 				require.NoError(t, violation)
 			} else {
 				knownbug.ExpectFailure(t, "SO707", violation)
+				knownbug.ExpectAtMost(t, "SO707", "shortfall of the least interval", time.Second-leastInterval, 900*time.Millisecond)
 			}
 		})
 	}
