@@ -176,6 +176,7 @@ Each file records one design decision: the problem, every option with its number
 - [Review of the tests that changed after 0.3.0](review-tests-after-0.3.0.md)
 - [Audit of the tests and promises that became weaker since 0.3.0](audit-of-tests-and-promises.md)
 - [Review of the fixes of handovers, the fence and dropped branches](review-handover-and-fence-fixes.md)
+- [Review of the verified candles, the views and the fixes beside them](review-candles-and-views.md)
 - [Review of the fixes of failovers and corrected clocks](review-failover-and-clocks.md)
 
 ## Tests that were replaced or loosened

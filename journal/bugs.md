@@ -41,6 +41,7 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [OP423](proposals-through-the-network.md#removals-beside-other-changes) | A removal that gets its quorum while another change is pending takes effect one epoch later (also KN21) | partly fixed. A listing is pending only in the last tenth of an epoch, also if it is approved as a file. A change of members can be pending for the whole epoch. | `TestListingThatIsApprovedAsAFileLeavesTheHandoverToARemoval`, and the expected failure `TestKnownRemovalBesideAPendingListingTakesAnotherEpoch` (`internal/proposals`) |
 | [CL1121](bugs/CL1121-typescript-view-never-passes-many-handovers.md) | A TypeScript view never got a round after many handovers on a distant link | partly fixed. A subscription with `from` still had no round after 60 s in one run on overloaded cores | `sdk/typescript/test/many-handovers.test.ts` |
 | [ST942](bugs/ST942-slow-subscribers-delay-resumed-streams.md) | With thousands of pairs, slow subscribers delay a stream that resumes | partly fixed. It remains for a resumed stream of whole JSON rounds | expected failure: `TestKnownSlowSubscribersAtRecentRoundsDelayAResumedOne` (`internal/api`) |
+| [CL1181](bugs/CL1181-candle-before-a-gap-is-incomplete.md) | In Go, the last candle before an unreadable round can be incomplete | partly fixed. It remains for that one candle | expected failure: `TestKnownCandleBeforeAnUnreadableRoundIsIncomplete` (`client`) |
 | [SO83](bugs/SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | open. Beside a noisy vendor, 227 of 260 reports are not firm in a calm market, and 125 of 130 in a trend. | `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
 | [SO92](bugs/SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | open. 9 of 15 reports are not firm. | `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
 | [SO134](bugs/SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | open. None of 16 reports is firm. | `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
