@@ -21,11 +21,12 @@ import (
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/testsupport/racebuild"
 )
 
 const (
-	// testTimeout is below maxRetryDelay, so that the periodic pass cannot hide a missed retry.
-	testTimeout  = 50 * time.Second
+	// Without the race detector, testTimeout is below maxRetryDelay, so that the periodic pass cannot hide a missed retry.
+	testTimeout  = racebuild.Slowdown * 50 * time.Second
 	pollInterval = 10 * time.Millisecond
 )
 

@@ -28,9 +28,10 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store/wal"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/racebuild"
 )
 
-const testTimeout = 30 * time.Second
+const testTimeout = racebuild.Slowdown * 30 * time.Second
 
 // scriptedMachine returns the outputs that a test queues, and records its inputs.
 type scriptedMachine struct {
