@@ -14,7 +14,7 @@ The first control of CL1180 failed, because the script's range ended after the g
 
 ## What held
 
-- 89 queries gave the same candles in the command, TypeScript and the command of c5555e60. They covered a halt, a truncation, a listing, a delisting, a gateway with a checkpoint, and ranges before the genesis time.
+- 82 queries gave the same candles in the command, TypeScript and the command of c5555e60. They covered a halt, a truncation, a listing, a delisting, a gateway with a checkpoint, and ranges before the genesis time.
 - After 41 handovers and with a round trip of 200 ms, `oracle watch` had a round after 15 s. A TypeScript view needed 34 s and 60 s, and had none after 60 s in a third run without a trace. In the two traced runs, every attempt kept its progress.
 - A node left a socket that it shared with its parent blocking, and the relay ended, after SIGTERM, SIGKILL and SIGQUIT. Without `cat` in `PATH`, the socket still becomes non-blocking.
 - By reading, the key of TypeScript's cache of signatures covers every input, a proof under the last handover is sound, and the bytes of an archive's summaries are unchanged.
