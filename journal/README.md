@@ -142,6 +142,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [Model-made trial of the manual](manual-trial.md)
 - [The first fixes after 0.3.0](fixes-after-0.3.0.md)
+- [Bugs after c5555e60](bugs-after-c5555e60.md)
 - [Speed and limits after 0.3.0](speed-after-0.3.0.md)
 - [Independent test of the core at c5555e60](test-of-the-core-at-c5555e60.md)
 - [Independent tests of the clients and the tools at c5555e60](tests-of-clients-and-tools-at-c5555e60.md)

@@ -242,8 +242,9 @@ func (c *cluster) checkEachNode(ids []int, check func(c *cluster, index int)) {
 func (c *cluster) requireProgress(ids ...int) *client.Snapshot {
 	c.t.Helper()
 	firstRound, snapshots := c.getNextRound(), make([]*client.Snapshot, len(ids))
+	description := fmt.Sprint("a new priced round that counts ", ids)
 	c.checkEachNode(ids, func(c *cluster, index int) {
-		snapshots[index] = c.readUntil(ids[index], fmt.Sprint("a new priced round that counts ", ids), func(snapshot *client.Snapshot) bool {
+		snapshots[index] = c.readUntil(ids[index], description, func(snapshot *client.Snapshot) bool {
 			for _, counted := range ids {
 				if index := snapshot.Committee.FindMember(c.Members[counted].PublicKey); index < 0 || !snapshot.Header.Counted.Has(index) {
 					return false
