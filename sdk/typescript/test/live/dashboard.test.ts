@@ -84,7 +84,7 @@ test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context
     assert.equal(await page.locator("#chart .median").count(), 0);
     await waitForText(page, "#banner", /No price for \d+ of 401 pairs\. No sources: UNSOURCED-USD\./);
     await devnet.approveChange("--remove-pair", "UNSOURCED-USD");
-    await waitForText(page, "#pair-price", "Not listed");
+    await waitForText(page, "#pair-price", "Removed");
     await waitForText(page, "#health", "Live");
     await page.uncheck("#unpriced-only");
     await page.getByRole("button", { name: "BTC-USD", exact: true }).click();
