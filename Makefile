@@ -1,5 +1,5 @@
 .PHONY: build test test-heavy long accuracy faultproxy faultproxy-typescript deadlines operations baseline race race-heavy race-client race-feed lab lab-upgrade upgrade lint model mutate typescript generate clean
-.PHONY: compile-tests package test-package relay contract-tools test-contracts devnet-evm
+.PHONY: releases compile-tests package test-package relay contract-tools test-contracts devnet-evm
 
 build:
 	go build -o bin/ ./cmd/... ./examples/liquidator ./check/cmd/oracle-check
@@ -97,10 +97,14 @@ lab-upgrade:
 RELEASES = df30b80 0fe89c5 4f00945 9cdf2d5 b6434fc0
 upgrade: $(RELEASES:%=upgrade-from-%)
 
-upgrade-from-%:
+releases: $(RELEASES:%=out/%/oracle)
+
+out/%/oracle:
 	rm -rf out/$* && mkdir -p out/$*
 	git archive $* | tar -x -C out/$*
 	cd out/$* && go build -buildvcs=false ./cmd/oracle
+
+upgrade-from-%: out/%/oracle
 	go test ./test/operations -run Upgrade -args -previous-binary $(CURDIR)/out/$*/oracle
 
 lint:
