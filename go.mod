@@ -53,5 +53,6 @@ require (
 
 ignore (
 	./contracts/node_modules
+	./out
 	./sdk/typescript/node_modules
 )

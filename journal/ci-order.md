@@ -81,8 +81,15 @@ Every stage with real timeouts was then run under such steal, mostly beside othe
 | The TypeScript cases of `faultproxy` failed even alone, and some accepted retired keys after the honest endpoint had timed out | The 15 clients of a case share one thread, and took 10 s of it, against a timeout of 5 s. Pairings were 6 s of that | The clients of a process share verified signatures, which cut one scenario's slowest read from 9.9 to 3.8 s. The inflated cases still took up to 14 s, so CI scales the timeout, the faults and the limits by 3. `make faultproxy-typescript` keeps the original scale |
 | Three tests of the node exceeded their wait of 30 s under the race detector, beside the heavy packages | They verify or compact thousands of rounds. Without the detector they passed on the same saturated cores | Under the detector only, the node's and the gateway's tests wait four times as long |
 | `go test ./...` ran the heavy packages again, beside the tests of real processes | Go's cache keys on `-timeout`, which only `test-heavy` set. Its results had not been reused since it got that flag | Both use 60 minutes |
-| The test of a delegated listing found a round without a price, twice beside compilers or other load. It passed 24 of 24 runs at 4% steal | Three validators saw all their vendors frozen at once, for under a second. The vendors run in the test's process. Pausing that for 1 s gives the same logs and error, but no stall was measured in those two runs | The earlier releases are built in the first stage. The test measures stalls of its own process, and excuses only a missing price within one, or a second after it |
+| The test of a delegated listing found a round without a price, twice beside compilers or other load. It passed 24 of 24 runs at 4% steal | Three validators saw all their vendors frozen at once, for under a second. The vendors run in the test's process. Pausing that for 1 s gives the same logs and error, but no stall was measured in those two runs | The earlier releases are built in the first stage. The test measures stalls of its own process, and excuses only a missing price within one, or a second after it, in at most a quarter of its rounds |
 | `make lab`, `make deadlines` and the Go cases of `faultproxy` passed at 37% to 46% steal on 23 cores. The first two failed on 6 shared cores | | None |
 
 Five runners of three reads each, instead of the scaled timeout, failed more often: every process repeats the pairings and the compilation. That run shared a saturated machine.
 The wrong answers of the starved TypeScript clients are [CL120](bugs.md): a client that cannot hear the honest endpoint in time trusts its checkpoint's committee.
+
+A model that wrote none of this read these changes. It found that the extraction of a release could race with `./...`, so `go.mod` now ignores `out`. It also listed what CI can now miss:
+
+- Validators of a devnet share `GOMAXPROCS=6`, so most have one thread. The node's own tests still have six.
+- The TypeScript SDK can become three times slower beside a lying endpoint.
+- A missing price that the product causes is excused beside a stall, and a slow sync goes unnoticed in memory.
+- Races of the in-process clients in `test/` are not detected.

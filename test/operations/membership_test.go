@@ -114,12 +114,16 @@ func TestDelegatedListingFailoverAndKeyRemovalLoseNoRound(t *testing.T) {
 	newAlice.waitForFullRound(last.Header.CommitteeHash)
 	require.Contains(t, last.Committee.Pairs, "SOL-USD")
 	require.Equal(t, -1, last.Committee.FindMember(n.genesis.Committee.Members[0].PublicKey))
+	var excusedCount uint64
 	for round := firstRound; round <= last.Header.Round; round++ {
 		_, err := oracle.GetPriceAt(t.Context(), "BTC-USD", round)
-		if !errors.Is(err, client.ErrNoPrice) || !stalls.affectsSample(time.UnixMilli(n.genesis.SampleTimeMs(round))) {
-			require.NoError(t, err, "round %d", round)
+		if errors.Is(err, client.ErrNoPrice) && stalls.affectsSample(time.UnixMilli(n.genesis.SampleTimeMs(round))) {
+			excusedCount++
+			continue
 		}
+		require.NoError(t, err, "round %d", round)
 	}
+	require.LessOrEqual(t, excusedCount, (last.Header.Round-firstRound)/4, "rounds without a price during stalls of the vendors")
 	load.checkAnswers(oracle, last.Header.Round)
 	for _, member := range []*operator{newAlice, bob, carol, standby} {
 		require.JSONEq(t, `{"evidence": []}`, fetchPath(t, member.apiAddress, "/v1/evidence"))
