@@ -154,6 +154,15 @@ func (c *Client) fetchPairRange(ctx context.Context, e *apiclient.Client, pair s
 
 // fetchPairResults returns 1 to limit consecutive results. The caller checks that they start where query says.
 func (c *Client) fetchPairResults(ctx context.Context, e *apiclient.Client, pair, query string, limit int) ([]pairResult, error) {
+	results, err := c.fetchLinkedPairResults(ctx, e, pair, query, limit)
+	if err != nil {
+		return nil, err
+	}
+	return certifyBases(ctx, c.newSource(e), results, func(found *Snapshot) pairResult { return found.getPairResult(pair) })
+}
+
+// fetchLinkedPairResults is fetchPairResults without the search for the certificates of bases, which their headers do not need.
+func (c *Client) fetchLinkedPairResults(ctx context.Context, e *apiclient.Client, pair, query string, limit int) ([]pairResult, error) {
 	anchor := c.trust.GetCheckpoint()
 	if hasHistoryProofs(anchor) {
 		query += fmt.Sprintf("&proof=true&tree_size=%d", max(anchor.Header.HistorySize(), 1))
@@ -167,12 +176,7 @@ func (c *Client) fetchPairResults(ctx context.Context, e *apiclient.Client, pair
 	if err != nil {
 		return nil, err
 	}
-	s := c.newSource(e)
-	results, err := s.verifyPairRounds(ctx, pair, rounds, trust.Attachments{Anchor: anchor, Proof: rounds[len(rounds)-1].HistoryProof})
-	if err != nil {
-		return nil, err
-	}
-	return certifyBases(ctx, s, results, func(found *Snapshot) pairResult { return found.getPairResult(pair) })
+	return c.newSource(e).verifyPairRounds(ctx, pair, rounds, trust.Attachments{Anchor: anchor, Proof: rounds[len(rounds)-1].HistoryProof})
 }
 
 // hasHistoryProofs reports whether the network has reached format 2. Nodes of earlier releases refuse a request for proofs.

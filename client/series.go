@@ -83,7 +83,7 @@ func (c *Client) FindRoundAfter(ctx context.Context, at time.Time) (round uint64
 	}
 	timeMs := at.UnixMilli() - 1
 	fetchRange := func(ctx context.Context, e *apiclient.Client, query string) ([]pairResult, error) {
-		return c.fetchPairResults(ctx, e, c.genesis.Committee.Pairs[0], query, 2)
+		return c.fetchLinkedPairResults(ctx, e, c.genesis.Committee.Pairs[0], query, 2)
 	}
 	rounds, err := readRoundsAround(ctx, c, timeMs, fetchRange)
 	if errors.Is(err, ErrPruned) {

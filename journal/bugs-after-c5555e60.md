@@ -25,7 +25,7 @@ None saw a fork, a wrong certified price or a wrongful liquidation. The host los
 | Nodes after a fast clock, and their status | CO1101, CO1102, OP801 |
 | Readers | KN13, CL1040, CL1041, CL1120, CL1122, CL1123, the dashboard, and parts of CL1121 and ST942 |
 | Listings and logs | OP1140 to OP1142, CO1170, OP941, and most of SO707 |
-| Regressions of these fixes | SO1160, SO1161, CL1180, and most of CL1181. SO1162 and CO1171 stay open |
+| Regressions of these fixes | SO1160, SO1161, CL1180, CL1190, and most of CL1181. SO1162 and CO1171 stay open |
 | CI | [A slow host](ci-order.md#a-host-with-half-of-its-processor-time), and [a cheaper first stage](ci-first-stage.md) |
 
 ## Costs

@@ -115,6 +115,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CL1190](bugs/CL1190-candle-searches-a-certificate-twice.md) | A verified candle at the base of a restart took 11 s beside a slow endpoint | fixed | `TestGoSDKBesideAFaultyEndpoint` (`internal/faulttest/faultproxy`), with the seeds of `make faultproxy` |
 | [CL1180](bugs/CL1180-verified-candles-at-a-gap.md) | Verified candles failed at a gap, and those before an unreadable round were incomplete | fixed | `TestCandlesBeforeAndAfterAMissingRoundAreComplete` (`client`) |
 | [CL1041](bugs/CL1041-check-age-ignores-a-fork.md) | TypeScript's `checkAge` ignored the fork alarm | fixed | `sdk/typescript/test/forks.test.ts` |
 | [CO1170](bugs/CO1170-standby-has-no-revocations.md) | A former standby had no copy of the revocations | fixed | `TestRevocationOfAListingOutlastsTheDecisionFile` (`internal/proposals`) |
