@@ -82,6 +82,7 @@ Every stage with real timeouts was then run under such steal, mostly beside othe
 | Three tests of the node exceeded their wait of 30 s under the race detector, beside the heavy packages | They verify or compact thousands of rounds. Without the detector they passed on the same saturated cores | Under the detector only, the node's and the gateway's tests wait four times as long |
 | `go test ./...` ran the heavy packages again, beside the tests of real processes | Go's cache keys on `-timeout`, which only `test-heavy` set. Its results had not been reused since it got that flag | Both use 60 minutes |
 | The test of a delegated listing found a round without a price, twice beside compilers or other load. It passed 24 of 24 runs at 4% steal | Three validators saw all their vendors frozen at once, for under a second. The vendors run in the test's process. Pausing that for 1 s gives the same logs and error, but no stall was measured in those two runs | The earlier releases are built in the first stage. The test measures stalls of its own process, and excuses only a missing price within one, or a second after it, in at most a quarter of its rounds |
+| The upgrades beside the manual's tests and the package's build left 7% of the processors idle, and passed | | They run in turn, and the first stage builds the package |
 | `make lab`, `make deadlines` and the Go cases of `faultproxy` passed at 37% to 46% steal on 23 cores. The first two failed on 6 shared cores | | None |
 
 Five runners of three reads each, instead of the scaled timeout, failed more often: every process repeats the pairings and the compilation. That run shared a saturated machine.
