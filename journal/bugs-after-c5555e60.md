@@ -45,3 +45,15 @@ None saw a fork, a wrong certified price or a wrongful liquidation. The host los
 - No tester used faulty members or more than 7 validators.
 - CO1173, CL1121 and KE25 have no expected failure.
 - [The audit](audit-of-tests-and-promises.md) compared the deleted tests and the promises with those of 0.3.0. KN31, KN32, KN35 and parts of KN33, KN34 and KN36 [remain](loosened-tests.md#weak-tests-of-030-that-remain).
+
+## Final checks
+
+| Check | Result |
+|---|---|
+| The reproductions of earlier releases | All 93 pass, with the script ports. Twelve needed a second run, because the checkout lacked its Node.js packages. They ran before the fix of CL1190 |
+| Repetition of the 158 tests that changed after c5555e60 | No failure in 5,798 runs |
+| The same under the race detector | Two long simulations exceeded 10 minutes on a saturated machine, and left time for only 136 runs. CI runs neither under the detector. The 32 tests of concurrent packages then passed 807 runs |
+| `make faultproxy-typescript` at its original scale | Passes beside the end of CI's first stage |
+| `go test ./...` on 2 cores, and the main job with 120 validators | Not run |
+
+The first runs of CI's stages found a long line, an outdated label in the live dashboard's test, the missing price of [a stalled vendor](ci-order.md#a-host-with-half-of-its-processor-time), and CL1190.
