@@ -57,3 +57,7 @@ None saw a fork, a wrong certified price or a wrongful liquidation. The host los
 | `go test ./...` on 2 cores, and the main job with 120 validators | Not run |
 
 The first runs of CI's stages found a long line, an outdated label in the live dashboard's test, the missing price of [a stalled vendor](ci-order.md#a-host-with-half-of-its-processor-time), and CL1190.
+
+A full run of `.ci/run` then failed only in one test of the relayer, with "address already in use". A process that another test forked held a copy of the probe's listener until its exec.
+The probe now excludes forks, which `TestProbedPortIsFreeWhileOtherGoroutinesStartProcesses` checks. Only the affected packages ran after that fix.
+The first version of that fix still failed once per process, because Go forks without its lock to detect pidfd support. The final one passed in 96 of 96 new processes.

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"strconv"
+	"syscall"
 )
 
 // LoopbackHost is the host of every listener of a local network.
@@ -40,7 +42,7 @@ func ReservePorts(count int) (*Reservation, error) {
 			continue
 		}
 		for port := lockPort + 1; port < lockPort+portsPerBlock && len(reservation.Ports) < count; port++ {
-			if probePort(port) == nil {
+			if ProbePort(port) == nil {
 				reservation.Ports = append(reservation.Ports, port)
 			}
 		}
@@ -57,7 +59,7 @@ func reserveSamePorts(ports []int) (*Reservation, error) {
 	reservation := &Reservation{Ports: ports}
 	var lockPorts []int
 	for _, port := range ports {
-		err := probePort(port)
+		err := ProbePort(port)
 		if lockPort := port - port%portsPerBlock; err == nil && !slices.Contains(lockPorts, lockPort) {
 			lockPorts, err = append(lockPorts, lockPort), reservation.lockBlock(lockPort)
 		}
@@ -85,7 +87,15 @@ func (r *Reservation) lockBlock(lockPort int) error {
 	return err
 }
 
-func probePort(port int) error {
+// ProbePort returns an error unless the loopback port is free.
+func ProbePort(port int) error {
+	// The first use of a process handle forks without ForkLock, to detect pidfd support.
+	if process, err := os.FindProcess(os.Getpid()); err == nil {
+		_ = process.Release()
+	}
+	// A process that is forked meanwhile would hold a copy of the listener until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", JoinAddress(LoopbackHost, port))
 	if err != nil {
 		return err

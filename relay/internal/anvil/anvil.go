@@ -38,11 +38,9 @@ func Start(ctx context.Context, supervisor *devnet.Supervisor, executable string
 ) {
 	// Another node on that port would answer in place of this one.
 	address := devnet.JoinAddress(devnet.LoopbackHost, port)
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
+	if err := devnet.ProbePort(port); err != nil {
 		return "", fmt.Errorf("the EVM node's port is not free: %w", err)
 	}
-	_ = listener.Close()
 
 	command := append([]string{executable, "--host", devnet.LoopbackHost, "--port", strconv.Itoa(port), "--hardfork", "osaka"}, flags...)
 	process, err := supervisor.Start(command, logFile)
