@@ -28,7 +28,7 @@ func (d *driver) openProposals(h *home.Home) (*proposals.Service, error) {
 	return proposals.Open(proposals.Options{
 		Genesis: h.Genesis, Store: d.store, Self: h.GetMemberKey(), Logger: d.logger, ListingKeys: listingKeys,
 		WriteFile:             d.writeDecisionFile,
-		DecisionFile:          filepath.Join(admin.GetDirectory(h.Directory), "proposals.json"),
+		DecisionFile:          admin.GetDecisionPath(h.Directory),
 		AnnouncementDirectory: filepath.Join(h.DataDirectory, "proposals"),
 		SetDocuments:          func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
 		CheckPairs:            func(ctx context.Context, pairs []string) error { return d.probePairs(ctx, h.Config.Feed, pairs) },

@@ -61,13 +61,24 @@ func (o *Options) saveRevocations(decisions []decision) error {
 	return jsonfile.Write(path, decisionsFile{decisionsFormatVersion, revocations}, 0o600)
 }
 
-// restoreDecisions returns the operator's decisions, or only the revocations if DecisionFile is lost.
-func restoreDecisions(options *Options, networkID chain.Hash) ([]decision, error) {
+// loadDecisions returns the operator's decisions, or only the revocations if DecisionFile is lost. It writes nothing.
+func loadDecisions(options *Options, networkID chain.Hash) ([]decision, error) {
 	if _, err := os.Stat(options.DecisionFile); errors.Is(err, fs.ErrNotExist) {
 		revocations, err := readDecisions(options.getRevocationFile(), networkID)
 		return listRevocations(revocations), err
 	}
-	decisions, err := readDecisions(options.DecisionFile, networkID)
+	return readDecisions(options.DecisionFile, networkID)
+}
+
+// CheckDecisionFile returns the error with which Open would refuse decisionFile, or the revocations that replace a lost one.
+func CheckDecisionFile(decisionFile string, networkID chain.Hash) error {
+	_, err := loadDecisions(&Options{DecisionFile: decisionFile}, networkID)
+	return err
+}
+
+// restoreDecisions is loadDecisions, and renews the copy of the revocations.
+func restoreDecisions(options *Options, networkID chain.Hash) ([]decision, error) {
+	decisions, err := loadDecisions(options, networkID)
 	if err != nil {
 		return nil, err
 	}

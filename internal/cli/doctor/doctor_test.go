@@ -169,6 +169,19 @@ func TestTruncatedApprovalsFailTheHome(t *testing.T) {
 	require.Regexp(t, "^FAIL .*approvals.json", examineHome(t, directory)["home"])
 }
 
+func TestTruncatedDecisionsFailTheHome(t *testing.T) {
+	directory := generateStoppedNetwork(t)[1].HomeDirectory
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, "admin"), 0o700))
+	for _, name := range []string{"revocations.json", "proposals.json"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "admin", name), []byte(`{"format_version": 1, "deci`), 0o600))
+		require.Regexp(t, "^FAIL .*"+name, examineHome(t, directory)["home"])
+	}
+
+	// The node reads revocations.json only if proposals.json is missing.
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "admin", "proposals.json"), []byte(`{"format_version": 1}`), 0o600))
+	require.NotRegexp(t, "^FAIL", examineHome(t, directory)["home"])
+}
+
 func TestFilesOfAnotherUserAreNamed(t *testing.T) {
 	loaded, err := home.Load(generateStoppedNetwork(t)[1].HomeDirectory)
 	require.NoError(t, err)

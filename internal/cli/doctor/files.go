@@ -11,12 +11,17 @@ import (
 
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
+	"github.com/pico-markets/oracle/internal/proposals"
 )
 
 // checkHome examines the files that home.Load does not read, or that another user could not.
 func (e *examination) checkHome(context.Context) Finding {
 	if e.home.Config.Role == home.RoleValidator {
-		if _, err := admin.ReadApprovals(e.home.Directory); err != nil {
+		_, err := admin.ReadApprovals(e.home.Directory)
+		if err == nil {
+			err = proposals.CheckDecisionFile(admin.GetDecisionPath(e.home.Directory), e.home.Genesis.NetworkID())
+		}
+		if err != nil {
 			return newFinding(SeverityFailure, "the node does not start: %v", err)
 		}
 	}

@@ -65,6 +65,10 @@ func fetchJSON[Result any](ctx context.Context, c *Client, method, path string, 
 	if err != nil {
 		return nil, err
 	}
+	if response.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("the validator of home %s does not serve %s %s, so it runs another release than this command: "+
+			"use the binary that it was started with", c.homeDirectory, method, path)
+	}
 	if response.StatusCode != http.StatusOK {
 		return nil, errors.New(string(bytes.TrimSpace(data)))
 	}

@@ -20,6 +20,11 @@ const (
 // GetDirectory returns where a validator keeps the state that outlives its data directory.
 func GetDirectory(homeDirectory string) string { return filepath.Join(homeDirectory, directoryName) }
 
+// GetDecisionPath returns the file of the proposals that the operator has made, approved or revoked.
+func GetDecisionPath(homeDirectory string) string {
+	return filepath.Join(GetDirectory(homeDirectory), "proposals.json")
+}
+
 func listenSocket(homeDirectory string) (net.Listener, error) {
 	directory := GetDirectory(homeDirectory)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
