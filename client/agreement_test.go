@@ -56,6 +56,9 @@ type question struct {
 //	n  a round without prices
 //	g  a round after two skipped ones
 //	h  a handover, to the same members in each chain
+//	p  the rounds of h, but the last one refuses the handover
+//	H  the rounds of h, but the last one follows two skipped rounds
+//	u  no round: the last one has only the certificate of restart 20, which the next committee ignores
 //	R  a restart at the next multiple of 20, and its first round
 //	U  the same, from a base without its own certificate
 //	e  a round at the next multiple of 100
@@ -74,6 +77,17 @@ func buildChain(steps string) *apitest.Network {
 			options.Round = (round/100 + 1) * 100
 		case 'h':
 			network.HandOver(4*len(network.Committees), chaintest.NewPairs(3))
+			continue
+		case 'p', 'H':
+			network.AddRound(chaintest.Options{Approve: network.NewCommittee(4*len(network.Committees), 4, chaintest.NewPairs(3))})
+			network.AddRounds(int(network.Tip.Header.ActivationRound - network.Tip.Header.Round - 2))
+			if options.IsHandoverRefused = step == 'p'; step == 'H' {
+				options.Round = network.Tip.Header.Round + 3
+			}
+		case 'u':
+			tip := network.Tip
+			network.Rounds[round].Certificate = network.Restart(20)
+			network.Tip = tip
 			continue
 		case 'R', 'U':
 			options = newConstantPrices(chain.NoPrice)

@@ -280,7 +280,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CL302](go-sdk-layers.md) | Clients and gateways ignore `Retry-After` | fixed | `TestRetryAfterSuspendsRequests` (`client`) |
 | [CL303](go-sdk-layers.md) | `oracle watch A B` does not start once B is delisted | fixed | `TestWatchCommand` (`internal/cli`) |
 | [CL304](api-of-format-2.md) | Slow reads fail as stale, and `/v1/pairs` is 503 during a committee change | fixed | `TestSlowFirstReadReturnsACurrentRound` (`client`), `TestPairListWaitsForThePendingCommittee` (`internal/api`) |
-| [CL310](review-history-proofs.md) | An uncertified rival base raises the fork alarm instead of a truncation | fixed. The case in which that base is a handover is open, as part of KN10 | `TestUncertifiedRivalBaseIsATruncation`, `TestSubscriptionResumesAfterAnUncertifiedRivalBase` (`client`) |
+| [CL310](review-history-proofs.md) | An uncertified rival base raises the fork alarm instead of a truncation | fixed. KN10 covers the case in which that base is a handover | `TestUncertifiedRivalBaseIsATruncation`, `TestSubscriptionResumesAfterAnUncertifiedRivalBase` (`client`) |
 | [CL311](review-history-proofs.md) | `Price.TotalWeight` is 0 in past and last prices | fixed | `TestPastPriceHasTheTotalWeightOfItsCommittee` (`client`) |
 | [CL313](review-history-proofs.md) | A forged uncertified base stalls a gateway without an alarm | fixed | `TestForgedRestartCertificateRaisesTheAlarm` (`internal/gateway`) |
 | [CL400](review-compaction.md) | A quorum's forged header with an incarnation above its round could never be challenged by a relayer, and hid the fork from a node that had jumped to it | fixed | TestIncarnationAboveItsOwnRoundIsRefused (`relay/internal/contract`), TestNoCertificateProvesAHeaderWithAnIncarnationAboveItsRound (`chain`), "a round whose incarnation exceeds its number is unverifiable" (TypeScript) |

@@ -21,7 +21,11 @@ type Advance struct {
 
 // GetFirstRound returns the round from which on the handovers need a comparison.
 func (a *Advance) GetFirstRound() uint64 {
-	return cmp.Or(a.From.UnconfirmedFrom, a.From.Header.Round+1)
+	round := cmp.Or(a.From.UnconfirmedFrom, a.From.Header.Round+1)
+	if len(a.handovers) > 0 {
+		return min(round, a.handovers[0].Round) // A truncation can put a handover before the header of From.
+	}
+	return round
 }
 
 // dropsPendingChange reports whether a committee that was about to retire has not handed over to the approved successor.
@@ -40,7 +44,7 @@ func (v *Verifier) prepareAdvance(ctx context.Context, source Source, root *Chec
 	if err != nil {
 		return nil, err
 	}
-	if len(handovers) > 0 && handovers[0].Round <= root.Header.Round {
+	if len(handovers) > 0 && v.isHandoverFork(root, handovers[0], header) {
 		return nil, v.RaiseFork(ctx, source, &ForkError{Trusted: *root.GetCertifiedHeader(), Conflicting: *handovers[0]})
 	}
 

@@ -146,6 +146,19 @@ func checkAncestor(ctx context.Context, source Source, later, earlier *chain.Hea
 	return err
 }
 
+// fetchFirstAncestor returns the first header from round from on in the chain of the authentic header later.
+// Its certificate is not verified.
+func fetchFirstAncestor(ctx context.Context, source Source, from uint64, later *chain.CertifiedHeader) (*chain.CertifiedHeader, error) {
+	first, err := source.GetFirstHeader(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	if err := CheckFirstRound(&first.Header, from); err != nil {
+		return nil, err
+	}
+	return first, checkAncestor(ctx, source, &later.Header, &first.Header)
+}
+
 // CheckFirstRound checks that header claims to be the first published round from round from on.
 func CheckFirstRound(header *chain.Header, from uint64) error {
 	if header.Round < from || header.PreviousRound >= from {

@@ -93,13 +93,7 @@ func (v *Verifier) FindTruncation(
 	first := later
 	if later.Supersedes(trusted) && later.PreviousRound >= trusted.Round {
 		var err error
-		if first, err = source.GetFirstHeader(ctx, trusted.Round); err != nil {
-			return nil, err
-		}
-		if err := CheckFirstRound(&first.Header, trusted.Round); err != nil {
-			return nil, err
-		}
-		if err := checkAncestor(ctx, source, &later.Header, &first.Header); err != nil {
+		if first, err = fetchFirstAncestor(ctx, source, trusted.Round, later); err != nil {
 			return nil, err
 		}
 		// The kind of a rival's certificate decides between a truncation and a fork.
@@ -109,9 +103,9 @@ func (v *Verifier) FindTruncation(
 			}
 		}
 	}
-	truncation := NewTruncation(trusted, first)
+	first, truncation, err := v.findHandoverTruncation(ctx, source, trusted, first, later)
 	if truncation == nil {
-		return nil, nil
+		return nil, err
 	}
 	truncations, err := v.followRestarts(ctx, source, trusted, first, *truncation)
 	return truncations, cmp.Or(err, ctx.Err())

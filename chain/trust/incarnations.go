@@ -23,7 +23,7 @@ func (v *Verifier) hasIncarnation(header *chain.Header, incarnation uint64) bool
 func (v *Verifier) followRestarts(
 	ctx context.Context, source Source, lost *chain.Header, first *chain.CertifiedHeader, truncation TruncatedError,
 ) (truncations TruncationSet, err error) {
-	termStart := v.GetCheckpoint().FindTerm(lost.Round + 1).FirstRound
+	termStart := v.GetCheckpoint().FindTerm(min(lost.Round+1, first.Round)).FirstRound
 	for {
 		if first.PreviousRound == 0 || first.PreviousHash == lost.PreviousHash {
 			return append(truncations, truncation), nil
@@ -52,9 +52,8 @@ func findFirstOfIncarnation(ctx context.Context, source Source, later *chain.Cer
 	if later.FollowsRestart() {
 		return later
 	}
-	first, err := source.GetFirstHeader(ctx, later.Incarnation)
-	if err != nil || CheckFirstRound(&first.Header, later.Incarnation) != nil ||
-		checkAncestor(ctx, source, &later.Header, &first.Header) != nil {
+	first, err := fetchFirstAncestor(ctx, source, later.Incarnation, later)
+	if err != nil {
 		return nil
 	}
 	return first

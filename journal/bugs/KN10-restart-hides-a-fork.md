@@ -17,4 +17,20 @@ Its wider range does not help here: every ordinary truncation would have to star
 **Why today's checkpoint cannot show it.** A test builds two readers of one served chain: the first has only lost rounds, and the second has forked before the base. Their headers differ only in hashes over dropped rounds, which no node needs to hold.
 Any earlier round can be the base, so a checkpoint that always tells them apart needs a hash for each round. A false alarm at every such truncation would be the only other answer.
 
-An uncertified rival base that is a handover still raises the fork alarm, and not a truncation. That stops the client, and returns no wrong price. A fix is possible, and was not built.
+## A base that is an uncertified handover
+
+Such a base raised the fork alarm, although it needs no faulty member. Both SDKs now report a truncation if all of these hold:
+
+- The restart is later than the checkpoint, and the checkpoint's current committee has certified it.
+- The next committee's first round follows a restart too. It would otherwise have seen the handover's own certificate.
+- The handover's parent is known to precede the checkpoint: it is the checkpoint's parent, or the process has followed that height.
+
+Without the last condition, the fix would hide forks that raise the alarm today. `TestKnownUncertifiedRivalHandoverRaisesTheForkAlarm` has two such checkpoints for one served chain,
+one truncated and one forked, and the argument above applies to them. So the false alarm remains for a new process whose checkpoint is beyond the rival's round. Walking back through a node's orphans could
+prove that parent where a node still has them, and was not tried.
+
+Two further changes came with it. The cross-check of a stale checkpoint began with the term of the round after that checkpoint, which can now be the next committee's: retired keys would have escaped it
+(`TestRivalHandoverHidesNoRetirement`). Go had called a rival handover in a later round a truncation without these conditions, where TypeScript raised the alarm; both now apply them.
+
+The tests are `TestSDKsAgreeOnARivalHandover`, with 13 cases for both SDKs, `TestSubscriptionReportsARivalHandoverBeforeItsLastRoundAsATruncation` and the last one of `sdk/typescript/test/restarts.test.ts`.
+Such a truncation costs one more header and its proof. No run on real processes has produced it.

@@ -360,3 +360,20 @@ test("a running client finds a fork before the base of a restart", { timeout }, 
   served = forkedChain;
   await assert.rejects(client.getLatestRound(), ForkError);
 });
+
+test("a running client takes an uncertified rival handover for a truncation, unless the chains have forked before", async (context) => {
+  for (const [price, expected] of [
+    ["2", { ...truncation, lostRound: 5 }],
+    ["7", { code: "fork" }],
+  ] as const) {
+    const parent = signRound(round1, 2, firstCommittee, { price });
+    const handover = signRound(parent, 3, firstCommittee, { next: secondCommittee });
+    const successors = extendChain(handover, secondCommittee, [[9, { header: { incarnation: 9 } }], ...listRounds(10, 12)]);
+    let [served, round] = [lostChain, 5];
+    const url = await startMockNode(context, [], { selectBackend: () => served });
+    const { client } = createClient([url], { now: () => getTimeMs(round) });
+    for (const lost of lostChain) assert.equal((await client.getRound(lost.round)).hash, lost.hash);
+    [served, round] = [[round1, parent, signRestart(handover, 8, firstCommittee), ...successors], 12];
+    await assert.rejects(client.getRound(12), expected);
+  }
+});

@@ -21,6 +21,10 @@ export const getParentLeaf = (header: Header): HistoryLeaf => ({
   hash: hashHistoryLeaf(header.previous_hash, followsRestart(header)),
 });
 
+/** Reports whether `leaf` is that of the parent of `header`, with or without the mark of a restart. */
+export const isParentLeaf = (header: Header, { hash }: HistoryLeaf) =>
+  [false, true].some((isBase) => hash === hashHistoryLeaf(header.previous_hash, isBase));
+
 const computeFrontierRoot = (frontier: Uint8Array[]) =>
   frontier.length === 0 ? ZERO_HASH : bytesToHex(frontier.reduceRight((right, left) => hashNode(left, right)));
 

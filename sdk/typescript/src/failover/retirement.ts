@@ -97,10 +97,12 @@ export class RetirementCheck {
     const repetitions = [...this.#unansweredIndexes].map(([endpoint, firstIndex]) =>
       this.#repetitions.joinTask(endpoint, this.endpointSet.hedgeDelayMs, async (taskSignal) => {
         const source = { endpoint, signal: taskSignal };
-        const { newestHeader: header, terms } = trust;
+        const { newestHeader: header, terms, lastTruncation } = trust;
         const handovers = await fetchTermHandovers(source, terms.slice(firstIndex));
         const handover = await this.#findRetirement(handovers, { header, terms }, source);
-        if (handover && handover.round <= header.round) trust.raiseFork(header, handover, "its committee had handed over");
+        const mayBeTruncation = trust.lastTruncation !== lastTruncation || (handover && trust.isReplacedByHandover(handover));
+        if (handover && handover.round <= header.round && !mayBeTruncation)
+          trust.raiseFork(header, handover, "its committee had handed over");
         if (handover) await this.verifyLatestHeader(source);
         if (terms.length === trust.terms.length) this.#unansweredIndexes.delete(endpoint);
       }),

@@ -268,7 +268,9 @@ export class Verifier {
     const [first = header] = handovers;
     if (provesRetirement(trusted, first) && first.height > trusted.height) throw createTermError(first);
     await this.certificates.verifyFinal(header, source);
-    if (first.round <= trusted.round) {
+    const isRivalTruncation = header.incarnation > trusted.round && trust.isReplacedByHandover(first);
+    if (trusted !== trust.newestHeader) return;
+    if (first.round <= trusted.round && !isRivalTruncation) {
       // No restart may drop a handover, so this is a fork even if the checkpoint follows one.
       await this.#checkStoredCertificate(trusted, source);
       trust.raiseFork(trusted, first, "it hands over too early");
@@ -289,7 +291,8 @@ export class Verifier {
       await this.retirement.checkCandidate({ header, terms }, source, this.probePairs);
 
     await this.#proveHandovers(handovers, next, source);
-    const truncation = trusted.round > 0 ? await this.#checkConsistency(trusted, first, next, source) : undefined;
+    const truncation =
+      trusted.round > 0 ? await this.#checkConsistency(trusted, first, next, isRivalTruncation, source) : undefined;
     if (trusted !== trust.newestHeader) return;
     trust.advanceTo(next, terms, truncation);
     void this.retirement.repeatUnanswered(undefined);
@@ -352,11 +355,13 @@ export class Verifier {
   /**
    * Returns the truncation that has removed `trusted` from the chain of `next`, if any. Throws ForkError if that chain lacks it
    * for another reason. `first` is the header of that chain that the next committee of `trusted` has certified.
+   * `isRivalTruncation` is the result of `isReplacedByHandover` for it.
    */
   async #checkConsistency(
     trusted: TrustedHeader,
     first: CertifiedHeader,
     next: Anchor,
+    isRivalTruncation: boolean,
     source: Source,
   ): Promise<TruncatedError | undefined> {
     const reason = await this.#findExclusion(trusted, next, source);
@@ -366,7 +371,12 @@ export class Verifier {
     }
 
     await this.#checkStoredCertificate(trusted, source);
-    if (Math.max(first.incarnation, first.certificate.incarnation ?? 0) > trusted.round) {
+    if (isRivalTruncation) {
+      // A committee that continues from a handover without a restart of its own has seen that handover's certificate.
+      const child = await this.#readFirstHeader(first.round + 1, next, source);
+      if (child.incarnation > trusted.round)
+        return this.#createTruncation(trusted, first, first.certificate.incarnation ?? 0, source);
+    } else if (Math.max(first.incarnation, first.certificate.incarnation ?? 0) > trusted.round) {
       // A later restart must not hide a fork, so the new chain must call the checkpoint's round unknown.
       const successor = await this.#readFirstHeader(trusted.round, next, source);
       // Another committee shows that the restart has dropped a handover, and that is a fork.

@@ -1,8 +1,16 @@
 import * as v from "valibot";
 import type { Committee } from "../chain/committee.js";
 import type { Genesis } from "../chain/genesis.js";
-import { hashHeader } from "../chain/header.js";
-import { type Checkpoint, type Header, headerSchema, type Term, type TrustedHeader } from "../chain/schema.js";
+import { hashHeader, isHandover, isUncertified } from "../chain/header.js";
+import { getLeafIndex, isParentLeaf } from "../chain/history.js";
+import {
+  type CertifiedHeader,
+  type Checkpoint,
+  type Header,
+  headerSchema,
+  type Term,
+  type TrustedHeader,
+} from "../chain/schema.js";
 import { CheckpointExpiredError, OracleError, TruncatedError, UnverifiableError } from "../util/errors.js";
 import { Anchor } from "./anchor.js";
 
@@ -187,6 +195,24 @@ export class TrustState {
   /** Reports whether `header` is a handover that only the certificate of a restart has proven. No history leaf marks such a base. */
   isHandoverBase({ round }: Header): boolean {
     return this.terms.some((term) => term.follows_base === true && term.first_round === round + 1);
+  }
+
+  /**
+   * Reports whether `handover` replaces the newest header or one of its ancestors, as the uncertified base of a later restart.
+   * Its parent must be known to precede the newest header, because an earlier fork looks the same.
+   */
+  isReplacedByHandover(handover: CertifiedHeader): boolean {
+    const { round, previous_hash } = this.newestHeader;
+    const isRival =
+      isHandover(handover) &&
+      isUncertified(handover) &&
+      (handover.certificate.incarnation ?? 0) > round &&
+      Math.max(handover.incarnation, handover.previous_round + 1) <= round &&
+      handover.previous_round + 1 >= (this.terms.at(-1)?.first_round ?? 1);
+    const parentLeaf = isRival ? this.anchor.findLeaf(getLeafIndex(handover) - 1) : undefined;
+    return (
+      isRival && (handover.previous_hash === previous_hash || (parentLeaf !== undefined && isParentLeaf(handover, parentLeaf)))
+    );
   }
 
   /** Reports whether this process has seen that the chain of `header` contains the earlier `incarnation`. */
