@@ -148,7 +148,7 @@ func (d *driver) sampleAsStandby(ctx context.Context) {
 
 // measureHealth precedes each heartbeat. The transport needs seconds to report a silent member, so an active node with a standby
 // probes the members itself, as does a standby of an unhealthy one. An outage of the whole network then changes no role.
-// An active node also tells the peers where its standby is.
+// Each node also tells the peers where the other one is.
 func (d *driver) measureHealth() (health signer.Health) {
 	now, status, lease := time.Now(), d.status.get(), d.signer.GetStatus()
 	stepStartedAt := time.Duration(d.stepStartedAt.Load())
@@ -159,6 +159,7 @@ func (d *driver) measureHealth() (health signer.Health) {
 		// A standby that starts while the quorum needs its member cannot recover, because that takes the answers of a quorum.
 		health.IsHealthy = health.IsHealthy && (status.IsRecovered || !status.IsFetching && now.Sub(d.origin) >= recoveryTimeout)
 		isProbing = lease.ActiveNode != "" && !lease.IsActiveHealthy
+		d.network.AnnounceActiveNode(lease.ActiveNode)
 	} else {
 		d.network.AnnounceStandby(lease.StandbyNode)
 	}

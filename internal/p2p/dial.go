@@ -37,8 +37,8 @@ type dialer struct {
 	// addressChanged ends the delay before the next attempt.
 	addressChanged wakeup.Signal
 	// firstAttemptDone is closed once the first dial has ended, or was not needed or not possible.
-	firstAttemptDone chan struct{}
-	isDialingStandby atomic.Bool
+	firstAttemptDone                      chan struct{}
+	isDialingStandby, isDialingActiveNode atomic.Bool
 	// throttle outlives the peer's connections, so a reconnect earns no new burst. Their readers never overlap.
 	throttle readThrottle
 	record   peerRecord
@@ -78,7 +78,7 @@ func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, 
 			if errors.Is(err, syscall.ECONNREFUSED) {
 				maxDelay = discoveryInterval
 			}
-			n.dialStandby(ctx, peer, d)
+			n.dialOtherNodes(ctx, peer, d, err)
 		}
 		endFirstAttempt()
 		delay = min(delay, maxDelay)

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"io"
@@ -20,21 +21,34 @@ import (
 // A connection starts in three steps:
 //  1. The dialer sends preambleMagic and its key in the clear, so that the listener can apply its
 //     limits before it spends CPU on TLS.
-//  2. TLS 1.3 proves both keys. Certificates only carry a key; names and dates mean nothing.
+//  2. TLS 1.3 proves both keys. Only the key of a certificate is trusted. A standby's also names its active node.
 //  3. The side with the higher key sends a hello. The other side accepts the connection with its own.
 //
 // docs/internals/transport.md has the specification.
 const preambleMagic = "PICO"
 
-func newCertificate(key chain.Signer) (tls.Certificate, error) {
+// newCertificate puts activeAddress, which is empty except at a standby, into the subject's common name.
+func newCertificate(key chain.Signer, activeAddress string) (*tls.Certificate, error) {
 	// No peer checks the issuer, and a separate signer signs no certificate.
 	issuerKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	template, privateKey := new(x509.Certificate), handshakeSigner{key}
+	template, privateKey := &x509.Certificate{Subject: pkix.Name{CommonName: activeAddress}}, handshakeSigner{key}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), issuerKey)
 	if err != nil {
-		return tls.Certificate{}, fmt.Errorf("create the peer certificate: %w", err)
+		return nil, fmt.Errorf("create the peer certificate: %w", err)
 	}
-	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: privateKey}, nil
+	return &tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: privateKey}, nil
+}
+
+// wrongKeyError ends a handshake whose certificate has another key than the dialed or announced one.
+type wrongKeyError struct {
+	key         ed25519.PublicKey
+	expectedKey chain.MemberKey
+	// activeAddress is the certificate's unverified common name.
+	activeAddress string
+}
+
+func (e *wrongKeyError) Error() string {
+	return fmt.Sprintf("the peer proves key %x, expected %s", []byte(e.key), e.expectedKey)
 }
 
 // handshakeSigner implements crypto.Signer.
@@ -152,15 +166,15 @@ func (n *Network) authenticate(ctx context.Context, conn net.Conn, peer chain.Me
 		VerifyConnection: func(state tls.ConnectionState) error {
 			key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 			if !key.Equal(ed25519.PublicKey(peer[:])) {
-				return fmt.Errorf("the peer proves key %x, expected %s", []byte(key), peer)
+				return &wrongKeyError{key, peer, state.PeerCertificates[0].Subject.CommonName}
 			}
 			return nil
 		},
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &n.certificate, nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return n.certificate.Load(), nil },
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			// From here the listener's side of the handshake takes one round trip, as the dialer's does in all.
 			startedAt = time.Now()
-			return &n.certificate, nil
+			return n.certificate.Load(), nil
 		},
 	}
 	if c.tls = tls.Server(&c.socket, config); isOutbound {

@@ -93,7 +93,7 @@ type Message struct {
 type Network struct {
 	config      Config
 	self        chain.MemberKey
-	certificate tls.Certificate
+	certificate atomic.Pointer[tls.Certificate]
 	// session distinguishes this process from earlier ones with the same key.
 	session   uint64
 	limits    limits
@@ -106,6 +106,8 @@ type Network struct {
 	meshSize atomic.Int64
 	// ownStandbyAddress is the last argument of AnnounceStandby, or nil.
 	ownStandbyAddress atomic.Pointer[string]
+	// activeAddress belongs to AnnounceActiveNode.
+	activeAddress string
 	// meshInitialized is closed by the first SetMesh.
 	meshInitialized chan struct{}
 	// addressesNeeded wakes the address requester.
@@ -130,7 +132,7 @@ type Network struct {
 func Start(config Config) (*Network, error) { return startWithLimits(config, newLimits(config.Period)) }
 
 func startWithLimits(config Config, limits limits) (*Network, error) {
-	certificate, err := newCertificate(config.Key)
+	certificate, err := newCertificate(config.Key, "")
 	if err != nil {
 		return nil, err
 	}
@@ -142,12 +144,13 @@ func startWithLimits(config Config, limits limits) (*Network, error) {
 	var session [8]byte
 	rand.Read(session[:])
 	n := &Network{
-		config: config, self: config.Key.PublicKey(), certificate: certificate,
+		config: config, self: config.Key.PublicKey(),
 		session: cmp.Or(config.Session, binary.BigEndian.Uint64(session[:])),
 		limits:  limits, addresses: addresses, admission: newAdmission(limits), addressesNeeded: wakeup.New(),
 		peersChanged: wakeup.New(), connections: map[chain.MemberKey]*connection{}, meshInitialized: make(chan struct{}),
 		duplicateReports: map[chain.MemberKey]*DuplicateReport{}, excludesRefusers: true,
 	}
+	n.certificate.Store(certificate)
 	maps.Copy(n.duplicateReports, config.DuplicateReports)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(n.acceptConnections)

@@ -71,7 +71,7 @@ func connectWithEncoder(t testing.TB, nonMember *Network, address string) (net.C
 	require.NoError(t, err)
 	var keyLog bytes.Buffer
 	tlsConn := tls.Client(conn,
-		&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{nonMember.certificate}, KeyLogWriter: &keyLog})
+		&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{*nonMember.certificate.Load()}, KeyLogWriter: &keyLog})
 	require.NoError(t, tlsConn.Handshake())
 	if tlsConn.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
 		t.Skip("the cipher suite is not TLS_AES_128_GCM_SHA256")

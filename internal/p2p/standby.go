@@ -2,8 +2,10 @@ package p2p
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -45,13 +47,36 @@ func (c *connection) receiveStandbyAddress(address string) error {
 	return nil
 }
 
-// dialStandby starts an attempt for the standby of peer, unless one is open. It runs beside the attempts for the
-// active node's address, so that a silent host at either address does not delay the other.
-func (n *Network) dialStandby(ctx context.Context, peer chain.MemberKey, d *dialer) {
-	address := n.addresses.getStandby(peer)
-	if address != "" && n.getConnection(peer) == nil && d.isDialingStandby.CompareAndSwap(false, true) {
+// AnnounceActiveNode names the host:port of this standby's active node in later handshakes. A dialer may know only this node's address,
+// as at a launch, and the address is a hint: a dial succeeds only if that host proves the member's key. Calls must not overlap.
+func (n *Network) AnnounceActiveNode(address string) {
+	if address == n.activeAddress {
+		return
+	}
+	n.activeAddress = address
+	certificate, err := newCertificate(n.config.Key, address)
+	if err != nil {
+		n.config.Logger.Warn("cannot announce the active node", "address", address, "error", err)
+		return
+	}
+	n.certificate.Store(certificate)
+}
+
+// dialOtherNodes follows an attempt for the record of peer that has failed with dialErr. It dials the saved address of the
+// member's standby, and the active node that a standby at the record's address has named.
+func (n *Network) dialOtherNodes(ctx context.Context, peer chain.MemberKey, d *dialer, dialErr error) {
+	standbyAddress := n.addresses.getStandby(peer)
+	n.dialInBackground(ctx, peer, standbyAddress, &d.isDialingStandby)
+	if wrongKey, isWrongKey := errors.AsType[*wrongKeyError](dialErr); isWrongKey && wrongKey.activeAddress != standbyAddress {
+		n.dialInBackground(ctx, peer, wrongKey.activeAddress, &d.isDialingActiveNode)
+	}
+}
+
+// dialInBackground starts an attempt, unless address is invalid or isDialing is set. A silent host thus delays no other address.
+func (n *Network) dialInBackground(ctx context.Context, peer chain.MemberKey, address string, isDialing *atomic.Bool) {
+	if chain.CheckAddress(address) == nil && n.getConnection(peer) == nil && isDialing.CompareAndSwap(false, true) {
 		n.goroutines.Go(func() {
-			defer d.isDialingStandby.Store(false)
+			defer isDialing.Store(false)
 			_ = n.dial(ctx, peer, address) // dial reports a failed handshake, and the dialer retries.
 		})
 	}

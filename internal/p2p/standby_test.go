@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
 )
 
 func TestStandbysThatTakeOverTogetherFindEachOther(t *testing.T) {
@@ -56,4 +58,22 @@ func TestStandbyAddressOfANonMemberIsKeptOnlyOnceItIsInTheMesh(t *testing.T) {
 	candidate.AnnounceStandby("no port")
 	node.waitForFailure(failureMalformed)
 	require.Equal(t, "127.0.0.1:1", node.addresses.getStandby(candidate.self))
+}
+
+func TestActiveNodeThatAStandbyNamesMustProveTheMembersKey(t *testing.T) {
+	standby, impostor, active := startNode(t, 9), startNode(t, 8), startNode(t, 1)
+	node := startNode(t, 0, func(config *Config, _ *limits) {
+		config.Addresses = []chain.AddressRecord{chain.SignAddress(active.config.Key, 0, standby.config.AdvertisedAddress)}
+	})
+	standby.AnnounceActiveNode(impostor.config.AdvertisedAddress)
+	node.SetMesh(getKeys(0, 1))
+	impostor.waitForFailure(failureHandshake)
+	require.Nil(t, node.getConnection(active.self))
+	record, _ := node.addresses.get(active.self)
+	require.Equal(t, standby.config.AdvertisedAddress, record.Address)
+
+	standby.AnnounceActiveNode(active.config.AdvertisedAddress)
+	waitUntilConnected(t, node, active)
+	record, _ = node.addresses.get(active.self)
+	require.Equal(t, active.addresses.own, record)
 }
