@@ -183,7 +183,7 @@ func (d *driver) writeOutput(output *replica.Output) error {
 	}
 	records := d.packRecords(output.Records)
 	if output.ResetLog {
-		records = d.appendRoundRecord(records)
+		records = d.appendRoundRecord(records, output.Rounds)
 	}
 	if output.ExpectedTranscript != nil {
 		d.transcripts.startWrite(output.ExpectedTranscript, d.frozenReveals)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"testing"
@@ -10,18 +11,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/signer"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
-// replaceActiveNode has one node store rounds and replace the signer's log, and then gives the session to a node with an empty store.
-func (f *fixture) replaceActiveNode(rounds ...replica.Published) {
+// emitAndWait returns once the node has performed outputs. Unlike performOutput, it needs no peer.
+func (f *fixture) emitAndWait(outputs ...*replica.Output) {
+	for _, output := range append(outputs, new(replica.Output)) {
+		f.machine.emit(output)
+	}
+	f.waitUntil("the outputs", f.machine.check(func() bool { return len(f.machine.outputs) == 0 }))
+}
+
+// replaceActiveNode has one node perform outputs, and then gives the session to a node with an empty store.
+func (f *fixture) replaceActiveNode(outputs ...*replica.Output) {
 	advanceClock := f.startSigner()
 	f.startWithoutPeer()
 	f.waitUntilActive()
-	f.machine.emit(&replica.Output{Rounds: rounds, ResetLog: true})
-	f.machine.emit(new(replica.Output))
-	f.waitUntil("both outputs", f.machine.check(func() bool { return len(f.machine.outputs) == 0 }))
+	f.emitAndWait(outputs...)
 	f.stop()
 	require.NoError(f.t, receiveFrom(f.t, f.exited))
 
@@ -31,15 +38,60 @@ func (f *fixture) replaceActiveNode(rounds ...replica.Published) {
 	f.waitUntilActive()
 }
 
-func TestKnownNextActiveNodeLacksTheRevealsOfTheLoggedRound(t *testing.T) {
+func TestNextActiveNodeGetsTheRevealsOfTheLoggedRound(t *testing.T) {
+	for name, test := range map[string]struct {
+		roundCount int
+		// syncedCount rounds reach the next active node from its peers, without their transcripts.
+		syncedCount  int
+		isResetAgain bool
+	}{
+		"the next round":                  {roundCount: 1},
+		"after a second replacement":      {roundCount: 1, isResetAgain: true},
+		"a later round":                   {roundCount: 2, syncedCount: 1},
+		"a round that a peer has as well": {roundCount: 2, syncedCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			outputs, synced := []*replica.Output{{ResetLog: true}, {ResetLog: test.isResetAgain}}, new(replica.Output)
+			for index := range test.roundCount {
+				round, transcript := f.builder.Extend(chaintest.Options{})
+				outputs[0].Rounds = append(outputs[0].Rounds, replica.Published{Round: round, Transcript: transcript})
+				if index < test.syncedCount {
+					synced.Rounds = append(synced.Rounds, replica.Published{Round: round})
+				}
+			}
+			f.replaceActiveNode(outputs...)
+			f.machine.emit(synced)
+			f.waitForResponse(f.home.Config.API.Listen, fmt.Sprintf("/v1/rounds/%d/reveals", test.roundCount), http.StatusOK, "")
+		})
+	}
+}
+
+func TestNextActiveNodeRejectsAlteredRevealsOfTheLoggedRound(t *testing.T) {
 	f := newFixture(t)
 	round, transcript := f.builder.Extend(chaintest.Options{})
-	f.replaceActiveNode(replica.Published{Round: round, Transcript: transcript})
-	// This bounds the bug: the round itself is served.
-	f.waitForResponse(f.home.Config.API.Listen, "/v1/rounds/1", http.StatusOK, round.Header.Hash().String())
-	var violation error
-	if code, _ := f.get(f.home.Config.API.Listen, "/v1/rounds/1/reveals"); code != http.StatusOK {
-		violation = fmt.Errorf("the reveals of round 1 have status %d", code)
-	}
-	knownbug.ExpectFailure(t, "CO1171", violation)
+	transcript.Reveals[0].Salt[0]++
+	f.replaceActiveNode(&replica.Output{Rounds: []replica.Published{{Round: round, Transcript: transcript}}, ResetLog: true})
+	f.requireRoundResponse(1, http.StatusOK, round.Header.Hash().String())
+	f.waitForResponse(f.home.Config.API.Listen, "/v1/rounds/1/reveals", http.StatusNotFound, "")
+}
+
+func TestPeerThatKnowsOnlyTheAddressOfAStandbyFindsItsActiveNode(t *testing.T) {
+	f := newFixture(t)
+	standbyRecord := f.signOwnAddress()
+	_, activeRecord := f.startPeer(0)
+	f.startSigner()
+	activeClient, err := signer.NewClient(signer.ClientOptions{
+		Address: f.home.Config.Signer.Address, NetworkID: f.home.Genesis.NetworkID(), PublicKey: nodeKey, Node: activeRecord.Address,
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	defer activeClient.Close()
+	defer activeClient.AcquireSession(t.Context(), func() signer.Health { return signer.Health{IsHealthy: true} }).Close()
+
+	f.startWithoutPeer()
+	peer, _ := f.startPeer(1, standbyRecord)
+	f.waitUntil("a connection to the active node", func() bool { return peer.GetPeers()[nodeKey].IsAnswering })
+	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, `"role":"standby"`)
 }

@@ -43,7 +43,7 @@ type logState struct {
 	// frozenReveals are those of the last large frozen set of a price height, or nil if they were not packed.
 	frozenReveals *revealset.Set
 	// loggedRound is the round in the signer's log while the store lacks its parent, or nil.
-	loggedRound *chain.Round
+	loggedRound *loggedRound
 }
 
 // restoreMachine creates the machine from the state on disk.
@@ -57,8 +57,8 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 		if err != nil {
 			return fmt.Errorf("write-ahead log record %d has a valid checksum and an unknown format: %w", index, err)
 		}
-		if round := record.GetRound(); round != nil {
-			d.restoreLoggedRound(round)
+		if record.GetRound() != nil {
+			d.restoreLoggedRound(record)
 			continue
 		}
 		config.Log = append(config.Log, record)

@@ -2277,6 +2277,8 @@ type Record struct {
 	Body isRecord_Body `protobuf_oneof:"body"`
 	// Only on disk: the entries of frozen, in the form of package revealset. frozen then has none.
 	PackedEntries []byte `protobuf:"bytes,9,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
+	// Only beside round: its transcript, if the node has that.
+	Transcript    *TranscriptParts `protobuf:"bytes,13,opt,name=transcript,proto3" json:"transcript,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2422,6 +2424,13 @@ func (x *Record) GetPackedEntries() []byte {
 	return nil
 }
 
+func (x *Record) GetTranscript() *TranscriptParts {
+	if x != nil {
+		return x.Transcript
+	}
+	return nil
+}
+
 type isRecord_Body interface {
 	isRecord_Body()
 }
@@ -2492,6 +2501,60 @@ func (*Record_PassedHeights) isRecord_Body() {}
 
 func (*Record_Round) isRecord_Body() {}
 
+// TranscriptParts is a chain.Transcript. Each reveal is a field, so the signer can take it from its cache.
+type TranscriptParts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A chain.Transcript without reveals.
+	Seal          []byte   `protobuf:"bytes,1,opt,name=seal,proto3" json:"seal,omitempty"`
+	Reveals       [][]byte `protobuf:"bytes,2,rep,name=reveals,proto3" json:"reveals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TranscriptParts) Reset() {
+	*x = TranscriptParts{}
+	mi := &file_wire_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TranscriptParts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TranscriptParts) ProtoMessage() {}
+
+func (x *TranscriptParts) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TranscriptParts.ProtoReflect.Descriptor instead.
+func (*TranscriptParts) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *TranscriptParts) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *TranscriptParts) GetReveals() [][]byte {
+	if x != nil {
+		return x.Reveals
+	}
+	return nil
+}
+
 // BaseVotes is what a member's intact log held at the height of an uncertified base.
 type BaseVotes struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2508,7 +2571,7 @@ type BaseVotes struct {
 
 func (x *BaseVotes) Reset() {
 	*x = BaseVotes{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2583,7 @@ func (x *BaseVotes) String() string {
 func (*BaseVotes) ProtoMessage() {}
 
 func (x *BaseVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2596,7 @@ func (x *BaseVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BaseVotes.ProtoReflect.Descriptor instead.
 func (*BaseVotes) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BaseVotes) GetHeaderHash() []byte {
@@ -2582,7 +2645,7 @@ type PassedHeights struct {
 
 func (x *PassedHeights) Reset() {
 	*x = PassedHeights{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2657,7 @@ func (x *PassedHeights) String() string {
 func (*PassedHeights) ProtoMessage() {}
 
 func (x *PassedHeights) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2670,7 @@ func (x *PassedHeights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassedHeights.ProtoReflect.Descriptor instead.
 func (*PassedHeights) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PassedHeights) GetFirstIncarnation() uint64 {
@@ -2682,7 +2745,7 @@ type LogStart struct {
 
 func (x *LogStart) Reset() {
 	*x = LogStart{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2757,7 @@ func (x *LogStart) String() string {
 func (*LogStart) ProtoMessage() {}
 
 func (x *LogStart) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2770,7 @@ func (x *LogStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStart.ProtoReflect.Descriptor instead.
 func (*LogStart) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogStart) GetLostBelowHeight() uint64 {
@@ -2805,7 +2868,7 @@ type OwnCommit struct {
 
 func (x *OwnCommit) Reset() {
 	*x = OwnCommit{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2880,7 @@ func (x *OwnCommit) String() string {
 func (*OwnCommit) ProtoMessage() {}
 
 func (x *OwnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2893,7 @@ func (x *OwnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnCommit.ProtoReflect.Descriptor instead.
 func (*OwnCommit) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OwnCommit) GetCommit() []byte {
@@ -3035,7 +3098,7 @@ const file_wire_proto_rawDesc = "" +
 	"\tsuccessor\x18\x04 \x01(\fR\tsuccessor\x12\x1e\n" +
 	"\n" +
 	"transcript\x18\x05 \x01(\fR\n" +
-	"transcript\"\xdd\x04\n" +
+	"transcript\"\x9e\x05\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x18.oracle.wire.v2.LogStartH\x00R\x05start\x12:\n" +
@@ -3051,8 +3114,14 @@ const file_wire_proto_rawDesc = "" +
 	" \x01(\v2\x19.oracle.wire.v2.BaseVotesH\x00R\tbaseVotes\x12F\n" +
 	"\x0epassed_heights\x18\v \x01(\v2\x1d.oracle.wire.v2.PassedHeightsH\x00R\rpassedHeights\x12\x16\n" +
 	"\x05round\x18\f \x01(\fH\x00R\x05round\x12%\n" +
-	"\x0epacked_entries\x18\t \x01(\fR\rpackedEntriesB\x06\n" +
-	"\x04body\"w\n" +
+	"\x0epacked_entries\x18\t \x01(\fR\rpackedEntries\x12?\n" +
+	"\n" +
+	"transcript\x18\r \x01(\v2\x1f.oracle.wire.v2.TranscriptPartsR\n" +
+	"transcriptB\x06\n" +
+	"\x04body\"?\n" +
+	"\x0fTranscriptParts\x12\x12\n" +
+	"\x04seal\x18\x01 \x01(\fR\x04seal\x12\x18\n" +
+	"\areveals\x18\x02 \x03(\fR\areveals\"w\n" +
 	"\tBaseVotes\x12\x1f\n" +
 	"\vheader_hash\x18\x01 \x01(\fR\n" +
 	"headerHash\x12\x16\n" +
@@ -3100,7 +3169,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_wire_proto_goTypes = []any{
 	(*Message)(nil),         // 0: oracle.wire.v2.Message
 	(*Status)(nil),          // 1: oracle.wire.v2.Status
@@ -3122,10 +3191,11 @@ var file_wire_proto_goTypes = []any{
 	(*BallotRequest)(nil),   // 17: oracle.wire.v2.BallotRequest
 	(*BallotProof)(nil),     // 18: oracle.wire.v2.BallotProof
 	(*Record)(nil),          // 19: oracle.wire.v2.Record
-	(*BaseVotes)(nil),       // 20: oracle.wire.v2.BaseVotes
-	(*PassedHeights)(nil),   // 21: oracle.wire.v2.PassedHeights
-	(*LogStart)(nil),        // 22: oracle.wire.v2.LogStart
-	(*OwnCommit)(nil),       // 23: oracle.wire.v2.OwnCommit
+	(*TranscriptParts)(nil), // 20: oracle.wire.v2.TranscriptParts
+	(*BaseVotes)(nil),       // 21: oracle.wire.v2.BaseVotes
+	(*PassedHeights)(nil),   // 22: oracle.wire.v2.PassedHeights
+	(*LogStart)(nil),        // 23: oracle.wire.v2.LogStart
+	(*OwnCommit)(nil),       // 24: oracle.wire.v2.OwnCommit
 }
 var file_wire_proto_depIdxs = []int32{
 	1,  // 0: oracle.wire.v2.Message.status:type_name -> oracle.wire.v2.Status
@@ -3144,7 +3214,7 @@ var file_wire_proto_depIdxs = []int32{
 	14, // 13: oracle.wire.v2.Message.restart:type_name -> oracle.wire.v2.RestartMessage
 	18, // 14: oracle.wire.v2.Message.incarnation_proof:type_name -> oracle.wire.v2.BallotProof
 	8,  // 15: oracle.wire.v2.Message.base_certificate:type_name -> oracle.wire.v2.Certificate
-	20, // 16: oracle.wire.v2.Message.base_votes:type_name -> oracle.wire.v2.BaseVotes
+	21, // 16: oracle.wire.v2.Message.base_votes:type_name -> oracle.wire.v2.BaseVotes
 	2,  // 17: oracle.wire.v2.Message.clock_answer:type_name -> oracle.wire.v2.ClockAnswer
 	8,  // 18: oracle.wire.v2.Message.late_votes_answer:type_name -> oracle.wire.v2.Certificate
 	11, // 19: oracle.wire.v2.Message.lag_proof:type_name -> oracle.wire.v2.SyncResponse
@@ -3160,22 +3230,23 @@ var file_wire_proto_depIdxs = []int32{
 	15, // 29: oracle.wire.v2.RestartProposal.ballot:type_name -> oracle.wire.v2.Ballot
 	15, // 30: oracle.wire.v2.BallotProof.ballot:type_name -> oracle.wire.v2.Ballot
 	8,  // 31: oracle.wire.v2.BallotProof.certificate:type_name -> oracle.wire.v2.Certificate
-	22, // 32: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
-	23, // 33: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
+	23, // 32: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
+	24, // 33: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
 	4,  // 34: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
 	4,  // 35: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
 	7,  // 36: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
 	8,  // 37: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
 	18, // 38: oracle.wire.v2.Record.ballot:type_name -> oracle.wire.v2.BallotProof
-	20, // 39: oracle.wire.v2.Record.base_votes:type_name -> oracle.wire.v2.BaseVotes
-	21, // 40: oracle.wire.v2.Record.passed_heights:type_name -> oracle.wire.v2.PassedHeights
-	7,  // 41: oracle.wire.v2.PassedHeights.votes:type_name -> oracle.wire.v2.Vote
-	18, // 42: oracle.wire.v2.LogStart.restart_decision:type_name -> oracle.wire.v2.BallotProof
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	21, // 39: oracle.wire.v2.Record.base_votes:type_name -> oracle.wire.v2.BaseVotes
+	22, // 40: oracle.wire.v2.Record.passed_heights:type_name -> oracle.wire.v2.PassedHeights
+	20, // 41: oracle.wire.v2.Record.transcript:type_name -> oracle.wire.v2.TranscriptParts
+	7,  // 42: oracle.wire.v2.PassedHeights.votes:type_name -> oracle.wire.v2.Vote
+	18, // 43: oracle.wire.v2.LogStart.restart_decision:type_name -> oracle.wire.v2.BallotProof
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -3252,7 +3323,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
