@@ -8,8 +8,9 @@ import (
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
-// maxNonMemberSyncJobs is one job per connection. Without it, non-members could queue jobs under any number of keys.
-const maxNonMemberSyncJobs = 256
+// maxNonMemberSyncJobs is a catch-up, a backfill and a lag proof for each of 256 connections.
+// Without it, non-members could queue jobs under any number of keys.
+const maxNonMemberSyncJobs = 3 * 256
 
 // syncQueue holds the jobs that the scheduler of the uplink has released faster than the disk serves them.
 // The mesh and the non-members take turns, and no peer's job displaces another's.
@@ -23,7 +24,7 @@ type syncQueue struct {
 
 func newSyncQueue() *syncQueue { return &syncQueue{ready: wakeup.New()} }
 
-// putJob replaces a waiting job of the same peer, but not a member's catch-up with its backfill, nor either with a lag proof.
+// putJob replaces a waiting job of the same peer, but not its catch-up with its backfill, nor either with a lag proof.
 // It returns false if job is dropped.
 func (q *syncQueue) putJob(job blocksync.Job) bool {
 	q.mutex.Lock()
@@ -35,7 +36,7 @@ func (q *syncQueue) putJob(job blocksync.Job) bool {
 	isReplaced := func(waiting blocksync.Job) bool {
 		isSameTask := waiting.Message.GetSyncRequest().GetIsRepair() == job.Message.GetSyncRequest().GetIsRepair()
 		isSameBody := (waiting.Message.GetSyncRequest() == nil) == (job.Message.GetSyncRequest() == nil)
-		return waiting.Peer == job.Peer && isSameBody && (isSameTask || !job.IsInMesh)
+		return waiting.Peer == job.Peer && isSameBody && isSameTask
 	}
 	switch index := slices.IndexFunc(*jobs, isReplaced); {
 	case index >= 0:

@@ -31,9 +31,9 @@ func TestNonMemberJobsDoNotDisplaceTheJobOfAMember(t *testing.T) {
 func TestMeshAndNonMemberJobsAlternate(t *testing.T) {
 	queue := newSyncQueue()
 	for index := range maxNonMemberSyncJobs {
-		require.True(t, queue.putJob(blocksync.Job{Peer: chain.MemberKey{byte(index)}}))
+		require.True(t, queue.putJob(blocksync.Job{Peer: chain.MemberKey{byte(index), byte(index >> 8)}}))
 	}
-	require.False(t, queue.putJob(blocksync.Job{Peer: chain.MemberKey{0, 1}}))
+	require.False(t, queue.putJob(blocksync.Job{Peer: chain.MemberKey{0, 0, 1}}))
 	for _, key := range []chain.MemberKey{nodeKey, peerKey, nodeKey} {
 		require.True(t, queue.putJob(blocksync.Job{Peer: key, IsInMesh: true}))
 	}
@@ -41,4 +41,20 @@ func TestMeshAndNonMemberJobsAlternate(t *testing.T) {
 		job, _ := queue.takeJob()
 		require.Equal(t, expected, job.Peer)
 	}
+}
+
+func TestBackfillDoesNotReplaceTheCatchUpOfANonMember(t *testing.T) {
+	newJob := func(height uint64, isRepair bool) blocksync.Job {
+		request := &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{IsRepair: isRepair}}
+		return blocksync.Job{Peer: peerKey, Message: &wire.Message{Height: height, Body: request}}
+	}
+	queue := newSyncQueue()
+	for _, job := range []blocksync.Job{newJob(20, false), newJob(4, true), newJob(22, false), newJob(2, true)} {
+		require.True(t, queue.putJob(job))
+	}
+	var heights []uint64
+	for job, ok := queue.takeJob(); ok; job, ok = queue.takeJob() {
+		heights = append(heights, job.Message.GetHeight())
+	}
+	require.Equal(t, []uint64{22, 2}, heights)
 }
