@@ -47,6 +47,6 @@ So the seeds with a retention and overlapping rounds require only progress.
 
 These are listed as CO313. All need lost disks beyond the budget, or a short retention on every upstream.
 
-- A gateway [now jumps across a restart too](bugs/CO313c-gateway-stays-on-a-dropped-branch.md), but only if it keeps a stored round below the jump.
+- A gateway [now jumps across a restart too](bugs/CO313c-gateway-stays-on-a-dropped-branch.md), even if it [keeps no stored round](bugs/CO313d-gateway-keeps-no-stored-round.md).
 - By reading: if a further restart drops the very round to which a validator has jumped across an incarnation, its hidden older rounds become orphans.
 - By reading: a crash between a truncation of all stored rounds and the jump leaves an empty store, which needs a checkpoint on a network that is over 14 days old.

@@ -305,3 +305,40 @@ func TestGatewayLeavesADroppedBranchAfterItsCommitteeHasHandedOver(t *testing.T)
 		})
 	}
 }
+
+// The gateway has started at round 20, and the restart continues from baseRound.
+func TestGatewayLeavesABranchOfWhichALostRestartKeepsNoStoredRound(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		hasHashes  bool
+		laterCount int
+	}{
+		"with hashes, to a lower height":   {hasHashes: true},
+		"with hashes, to a greater height": {hasHashes: true, laterCount: 20},
+		"without hashes":                   {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dropped := newNetwork(20)
+			restarted := copyPrefix(dropped).AddRestart(30, true)
+			restarted.AddRounds(test.laterCount)
+			node := dropped.StartNode(t, apitest.NodeOptions{FirstRound: 20})
+			upstreamURL, replace := startReplaceableUpstream(t, node)
+			gateway := newGateway(t, dropped, upstreamURL)
+			gateway.options.CheckpointFile = writeCheckpoint(t, dropped, node)
+			gateway.start().waitForTip()
+
+			upstream := restarted.StartNode(t, apitest.NodeOptions{FirstRound: restarted.Tip.Header.Round - 1})
+			if test.hasHashes {
+				upstream.Backfill(t)
+			}
+			switchNetwork(dropped, restarted, gateway)
+			replace(upstream)
+			gateway.waitForTip()
+			gateway.stop()
+			gateway.start().waitForTip()
+			gateway.waitForResponse("/v1/orphans/"+dropped.Rounds[20].Header.Hash().String(), http.StatusOK, "")
+			gateway.waitForResponse("/v1/forks", http.StatusOK, `"forks":[]`)
+		})
+	}
+}

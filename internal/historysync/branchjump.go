@@ -14,7 +14,8 @@ import (
 
 // JumpAcrossRestart is JumpOverGap that also passes a restart whose first round or hashes source lacks. The stored rounds that cannot
 // precede the new one become orphans. Without a proof, the others are missing until fetched hashes link them.
-// waitForOtherSources precedes that case, and follows the verification of the round. The jump is omitted if the tip moves meanwhile.
+// waitForOtherSources precedes a jump without a proven ancestor, and follows the verification of the round.
+// The jump is omitted if the tip moves meanwhile.
 func (s *Syncer) JumpAcrossRestart(ctx context.Context, source HTTPSource, number uint64, waitForOtherSources func()) error {
 	tip := s.store.LatestHeader()
 	err := s.JumpOverGap(ctx, source, number)
@@ -31,17 +32,29 @@ func (s *Syncer) JumpAcrossRestart(ctx context.Context, source HTTPSource, numbe
 	keptHeight := min(tip.Height, first.Height-2, jump.Round.Header.Height-verification.MinBranchJumpHeight)
 	switch searchErr := search.findNewestAncestor(ctx, tip.Height); {
 	case IsAbsent(searchErr):
-		// source can delay its responses until the deadline of ctx shortens this wait.
-		if waitForOtherSources(); ctx.Err() != nil {
-			return ctx.Err()
-		}
-	case searchErr != nil || search.ancestor == nil:
+	case searchErr != nil:
 		return cmp.Or(err, searchErr)
+	case search.ancestor == nil:
+		keptHeight = 0
 	default:
 		// The next jump has a proof.
-		keptHeight, jump = search.getHeight(), nil
+		return s.replaceTip(source, tip, search.getHeight(), first, nil)
 	}
-	return s.replaceTip(source, tip, keptHeight, first, jump)
+	// source can delay its responses until the deadline of ctx shortens this wait.
+	if waitForOtherSources(); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return s.replaceTip(source, tip, s.findHeightBeforeGap(keptHeight), first, jump)
+}
+
+// findHeightBeforeGap returns the height before the run of skipped rounds that contains height, or else height.
+func (s *Syncer) findHeightBeforeGap(height uint64) uint64 {
+	for _, gap := range slices.Backward(s.store.ListGaps()) {
+		if !gap.IsDamaged && gap.FirstHeight <= height && height <= gap.LastHeight {
+			height = gap.FirstHeight - 2
+		}
+	}
+	return height
 }
 
 // fetchUnlinkedJump returns round number of source if it follows a restart after the stored rounds, and else nil.
@@ -96,7 +109,7 @@ func (s *Syncer) replaceTip(source Source, tip *chain.Header, keptHeight uint64,
 		if !first.Supersedes(tip) {
 			return trust.NewUnverifiableError("round %d %w, which ends at round %d", first.Round, store.ErrConflict, tip.Round)
 		}
-		if _, err := s.store.RoundAtHeight(keptHeight); err != nil {
+		if _, err := s.store.RoundAtHeight(keptHeight); err != nil && keptHeight > 0 {
 			return err
 		}
 		if err := s.checkTruncation(keptHeight, first); err != nil {

@@ -31,11 +31,14 @@ func TestUnlinkedRoundWithoutAValidRestartChangesNoStoredRound(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			latestRound := test.served.Tip.Header.Round
-			d := newDestination(t, test.served, startNode(t, test.stored, 0))
 			source := newHTTPSource(t, startNode(t, test.served, latestRound-1).URL)
-			_ = d.JumpAcrossRestart(t.Context(), source, latestRound, func() {}) // Some of these rounds are only no target.
-			require.Equal(t, test.stored.Tip.Header, d.store.LatestHeader())
-			d.requireRounds(t, test.stored, 1)
+			// The second store starts at its handover or its restart, if it has one.
+			for _, firstRound := range []uint64{0, max(test.stored.Tip.Header.Round-10, test.stored.Tip.Header.Incarnation)} {
+				d := newDestination(t, test.served, startNode(t, test.stored, firstRound))
+				_ = d.JumpAcrossRestart(t.Context(), source, latestRound, func() {}) // Some of these rounds are only no target.
+				require.Equal(t, test.stored.Tip.Header, d.store.LatestHeader())
+				d.requireRounds(t, test.stored, firstRound)
+			}
 		})
 	}
 }
@@ -62,4 +65,18 @@ func TestUnlinkedRoundHidesNoStoredRoundBeforeOtherSourcesHaveHadTime(t *testing
 			d.requireRounds(t, stored, 1)
 		})
 	}
+}
+
+// The store holds rounds 1 to 3 and 20, and the height of the new round is in between.
+func TestUnlinkedRoundAtAHeightInAGapKeepsTheRoundsBeforeIt(t *testing.T) {
+	t.Parallel()
+	dropped, restarted := newNetwork(20), newNetwork(6).AddRestart(50, true)
+	d := newDestination(t, restarted, startNode(t, newNetwork(3), 0))
+	require.NoError(t, d.JumpOverGap(t.Context(), newHTTPSource(t, startNode(t, dropped, 0).URL), 20))
+
+	require.NoError(t, d.JumpAcrossRestart(t.Context(), newHTTPSource(t, startNode(t, restarted, 53).URL), 54, func() {}))
+	require.Equal(t, restarted.Tip.Header, d.store.LatestHeader())
+	orphans, err := d.store.ListOrphans(0, 10)
+	require.NoError(t, err)
+	require.Equal(t, []chain.CertifiedHeader{chain.NewCertifiedHeader(dropped.Rounds[20])}, orphans)
 }
