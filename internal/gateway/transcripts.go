@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -225,7 +226,10 @@ func (g *gateway) fetchRun(ctx context.Context, u *upstream, headers []*chain.He
 			if err != nil {
 				return err
 			}
-			if _, err := frames.ReadRound(); err != nil {
+			// A range ends at the upstream's newest round, and another upstream may have delivered a later one.
+			if _, err := frames.ReadRound(); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
 				return err
 			}
 			transcript, err := frames.ReadTranscript(committee)

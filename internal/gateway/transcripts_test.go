@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/historysync"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
@@ -120,4 +121,30 @@ func TestNewMissingTranscriptsHaveTheirOwnBackoff(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(t, oldCount+1, transport.getRequestCount(1))
 	})
+}
+
+func TestUpstreamThatLacksTheRoundOfATranscriptHasNotFailed(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(2)
+	lagging := network.StartNode(t, apitest.NodeOptions{})
+	network.AddRounds(1)
+	roundStore, err := store.Open(t.TempDir(), store.Options{Genesis: network.Genesis})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, roundStore.Close()) }()
+	require.NoError(t, roundStore.Append(network.Rounds[1], network.Rounds[2], network.Rounds[3]))
+	g := &gateway{store: roundStore, logger: slog.New(slog.DiscardHandler),
+		metrics: newMetrics(prometheus.NewRegistry(), roundStore, time.Now)}
+	g.transcriptRanking.OnFailure = g.reportFetchError
+	require.NoError(t, g.createUpstreams([]string{lagging.URL}, newHTTPClient(nil)))
+	defer g.upstreams[0].CloseIdleConnections()
+
+	headers := []*chain.Header{&network.Rounds[2].Header, &network.Rounds[3].Header}
+	// The first response ends after round 2, and the second is empty.
+	for range 2 {
+		require.Equal(t, headers[1:], g.fetchTranscripts(t.Context(), headers))
+		require.Empty(t, g.upstreams[0].failed)
+	}
+	lagging.Stop()
+	g.fetchTranscripts(t.Context(), headers)
+	require.Len(t, g.upstreams[0].failed, 1)
 }
