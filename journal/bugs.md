@@ -14,12 +14,10 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [CO120](bugs/CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/protocol/scenarios/inclusion`) |
 | [CO300](overlap.md) | One Byzantine member of 5% slows a LAN | open. Each wait for a withheld entry lasts one unit, which has a floor of 220 ms. | expected failure: `TestKnownWithheldRevealSlowsALAN` (`internal/protocol/scenarios/inclusion`) |
 | [CO312](bugs/CO312-waits-before-an-epoch-boundary.md) | Waits before each epoch boundary add up | partly fixed. In an epoch of fewer than two windows (10 s), the last sample is still late if reveals take over half of the epoch. | `TestEpochBoundariesDelayNoSample`, `TestWaitsForCommitsBuildNoBacklogInShortEpochs`, and the expected failure `TestKnownBoundariesOfShortEpochsDelaySamples` (`internal/protocol/scenarios/pacing`) |
-| [CO313](catch-up-without-rounds.md#what-remains) | A lagging node stays behind | partly fixed. Validators and gateways continue after any rounds and restarts that every honest disk has lost. By reading, a gateway still waits if it keeps none of its rounds, and two cases of validators need a further restart or a crash during the jump. None of these has been reproduced, so they have no expected failure. | `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`), `TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost` (`internal/gateway`) |
+| [CO313](catch-up-without-rounds.md#what-remains) | A lagging node stays behind | partly fixed. Validators and gateways continue after any rounds and restarts that every honest disk has lost. By reading, two cases remain, which need a further restart or a crash during the jump. Neither has been reproduced, so they have no expected failure. | `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`), `TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost` (`internal/gateway`) |
 | [CO314](pacing-clock.md) | Late rounds at short periods | open. About one random seed in 1,500 with 5 members fails at 1 s or 500 ms: by KP15, by backlogs after a recovery, or by a fence that [outlasts a stall by a window](costs-of-a-start.md#the-untraced-seed-of-co314). | expected failure: `TestKnownUnprovenSlowClockUnpricesTheRoundsOfABacklog` (`internal/protocol/scenarios/pacing`), where clocks 29 s apart beside a faulty member unprice 64 rounds (KP16) |
 | [CO316](cpu-per-round.md) | Rounds of 4,000 pairs back up on a saturated machine (also SC4) | partly fixed. With [packed reveals](reveals-on-disk.md), 120 validators of 4,000 pairs at 1 s keep up on one shared disk. A backlog still does not drain while an overload lasts. | `TestValidatorsThatStartTogetherSaveInDifferentRounds` (`internal/feed`), `TestPackedRevealsAreRestoredFromTheLogAndTheTranscript` (`internal/node`); expected failure: `TestKnownSlowDisksQueueRounds` (`internal/protocol/scenarios/load`) |
 | [CO1020](bugs/CO1020-skipping-ticks-split-later-slots.md) | After a stall, faulty members can amplify an old tick, and unprice a later round | open. A patch exists | expected failure: `TestKnownTicksThatSkipRoundsSplitALaterSlot` (`internal/protocol/scenarios/pacing`) |
-| [CO1171](bugs/CO1171-logged-round-has-no-reveals.md) | A round from the signers' logs has its reveals on no running node | open. Every voter must fail over just after a publication | expected failure: `TestKnownNextActiveNodeLacksTheRevealsOfTheLoggedRound` (`internal/node`) |
-| [CO1173](bugs/CO1173-launch-with-standbys-hangs.md) | A launch hangs if every session goes to a member's second node | open. One first node with a session suffices | None. Only whole networks show it, as the absence of a connection in real time |
 | [CO832](wide-rounds.md#what-remains) | At 16,384 pairs and 1 s, the first reveal of a connection takes a period of the uplink, and each led view waits 3.3 s | open | expected failure: `TestKnownFirstRevealOfAConnectionFillsTheUplink` (`internal/p2p/reportcode`). The waits have none |
 | [CO402](one-agreement.md) | An equivocation after a closure withdraws a commit, and only evidence records that, not the header | open. | `TestLeaderOmitsAnEquivocatorOnWhoseCommitsMembersHaveClosed` (`internal/protocol/scenarios/voting`); expected failure: `TestKnownHeaderOmitsAMemberThatWithdrawsItsCommit` (`internal/protocol/scenarios/voting`) |
 | [KE20b](bugs/KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`). No expected failure: the first test asserts what remains, since no client can know of a round that every endpoint hides |
@@ -57,7 +55,7 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [SO1162](bugs/SO1162-distant-quiet-streams-at-short-periods.md) | Quiet, distant streams are late at a period of 500 ms | open | The expected failure `TestKnownHeartbeatOfADistantStreamIsLateAtAShortPeriod` (`internal/feed/stream`) |
 | [KN10](bugs/KN10-restart-hides-a-fork.md) | A restart across the checkpoint hides that its base is on another branch | partly fixed. A process that has not followed the height of that base reports a truncation instead of a fork. | `TestSDKsAgreeOnEveryRelationOfTwoChains` (`client`), with expected failures |
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | partly fixed. A reachable gateway or non-member now prevents it. Without one, an unreviewed proof says that no rule keeps both Agreement and Deadline | `TestGatewayKeepsOldDisksWithSlowClocksFromSigningARoundAgain` (`internal/protocol/replica`), and the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
-| [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | partly fixed. It remains at the first start after an upgrade from 0.3.0, and probably after several lost logs within 34 s. Those have no expected failure | `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`) |
+| [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | partly fixed. It remains at the first start after an upgrade from 0.3.0, and after several lost logs within 34 s | expected failure: `TestKnownSecondPowerLossWithALostLogNeedsTheOperator` (`internal/protocol/scenarios/recovery`); `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`) |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check shares bans and `min_interval` with the running feed, except at a currency vendor whose polls leave no gap. | `TestProbeSharesTheMinIntervalOfTheRunningFeed`, and the expected failure `TestKnownProbeWithItsOwnSymbolsExceedsMinIntervalAtAShortPeriod` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
 | [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | open. Dating quotes by the members' clock was not built. It would help a single slow member, but not if most of the weight is slow. | The expected failures `TestKnownLagBesideASlowClockEqualsOneWrongVendor` and `TestKnownAmbiguousInputsSetAWrongPrice` (`internal/feed`) |
@@ -115,6 +113,11 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CO1270](bugs/CO1270-lagging-upstream-counts-as-failed.md) | A gateway reported healthy upstreams as unavailable | fixed | `TestUpstreamThatLacksTheRoundOfATranscriptHasNotFailed` (`internal/gateway`) |
+| [CO1171](bugs/CO1171-logged-round-has-no-reveals.md) | A round from the signers' logs had its reveals on no running node | fixed | `TestNextActiveNodeGetsTheRevealsOfTheLoggedRound` (`internal/node`) |
+| [CO1173](bugs/CO1173-launch-with-standbys-hangs.md) | A launch hung if every session went to a member's second node | fixed | `TestPeerThatKnowsOnlyTheAddressOfAStandbyFindsItsActiveNode` (`internal/node`) |
+| [CO1241](bugs/CO1241-backfill-replaces-catch-up.md) | A non-member's backfill request replaced its catch-up request | fixed | `TestBackfillDoesNotReplaceTheCatchUpOfANonMember` (`internal/node`) |
+| [CO313d](bugs/CO313d-gateway-keeps-no-stored-round.md) | A gateway stayed on a dropped branch if it could keep none of its rounds | fixed | `TestGatewayLeavesABranchOfWhichALostRestartKeepsNoStoredRound` (`internal/gateway`) |
 | [CL1190](bugs/CL1190-candle-searches-a-certificate-twice.md) | A verified candle at the base of a restart took 11 s beside a slow endpoint | fixed | `TestGoSDKBesideAFaultyEndpoint` (`internal/faulttest/faultproxy`), with the seeds of `make faultproxy` |
 | [CL1180](bugs/CL1180-verified-candles-at-a-gap.md) | Verified candles failed at a gap, and those before an unreadable round were incomplete | fixed | `TestCandlesBeforeAndAfterAMissingRoundAreComplete` (`client`) |
 | [CL1041](bugs/CL1041-check-age-ignores-a-fork.md) | TypeScript's `checkAge` ignored the fork alarm | fixed | `sdk/typescript/test/forks.test.ts` |

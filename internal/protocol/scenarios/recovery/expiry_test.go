@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -52,6 +53,27 @@ func TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon(t *testing
 	result := scenarios.RunAttack(t, &config)
 	require.NotNil(t, result.FindRound(12), "the chain resumes after the power loss")
 	requireRoundsFrom(t, &config, result, crashAt, 5)
+}
+
+// Members 0 and 1 lose their disks in a power loss, and member 2 in the next one. The first two still answer with their horizon.
+func TestKnownSecondPowerLossWithALostLogNeedsTheOperator(t *testing.T) {
+	const period, firstLossAt, secondLossAt, crashAt = 2 * time.Second, 8900 * time.Millisecond, 20900 * time.Millisecond, 34 * time.Second
+	config := sim.NewConfig(7)
+	config.Period, config.Deadline, config.Rounds, config.Liveness = period, chain.MinDeadline, 50, sim.LivenessNone
+	config.Faults = []sim.Fault{
+		{At: firstLossAt, Duration: period, Nodes: []int{0, 1}, Effect: sim.Crash{Disk: sim.DiskWiped}},
+		{At: firstLossAt, Duration: period, Nodes: []int{2, 3, 4, 5, 6}, Effect: sim.Crash{}},
+		{At: secondLossAt, Duration: period, Nodes: []int{2}, Effect: sim.Crash{Disk: sim.DiskWiped}},
+		{At: secondLossAt, Duration: period, Nodes: []int{0, 1, 3, 4, 5, 6}, Effect: sim.Crash{}},
+		{At: crashAt, Nodes: []int{4, 5}, Effect: sim.Crash{}},
+	}
+	result := scenarios.RunAttack(t, &config)
+	require.NotNil(t, result.FindRound(16), "the chain resumes after both power losses")
+	var violation error
+	if result.FindRound(config.Rounds) == nil {
+		violation = fmt.Errorf("round %d is not published", config.Rounds)
+	}
+	knownbug.ExpectFailure(t, "SC6", violation)
 }
 
 // All members start from snapshots that precede round 2, with clocks that are 20 s behind and stay so.
