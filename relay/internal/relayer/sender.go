@@ -38,6 +38,9 @@ type sender struct {
 // nonceState is what the sender knows about the transactions with one nonce.
 type nonceState struct {
 	nonce uint64
+	// firstNode has first shown that nonce, at the block firstBlock.
+	firstNode  *ethnode.Node
+	firstBlock uint64
 	// attempts are the transactions that a node may have received, and waitingAction is that of the last one, or nil.
 	attempts      []attempt
 	waitingAction *action
@@ -45,6 +48,9 @@ type nonceState struct {
 	heldFees  *ethnode.Fees
 	sentAt    time.Time
 	sentBlock uint64
+	// heldTransaction is that transaction, and holder is the last node to which it was sent.
+	heldTransaction *types.Transaction
+	holder          *ethnode.Node
 	// unknownSeenAt is the time at which a node had a transaction of an earlier process or a reorganized block, or zero.
 	unknownSeenAt time.Time
 	// refusedFees are the last that each node has refused as too low. They raise the offers to that node only.
@@ -63,17 +69,23 @@ type attempt struct {
 	actionName string
 }
 
-// updateNonce reads the nonce at head, which a reorganization can lower.
+// updateNonce reads the nonce at head, which a reorganization can lower. It fails at a node that lacks the account's last transaction
+// because it is behind another: that node can only take a used nonce, and the sender would forget the waiting transaction's fees.
 func (s *sender) updateNonce(ctx context.Context, node *ethnode.Node, head *types.Header) error {
 	nonce, err := ethnode.RetryRead(ctx, func() (uint64, error) { return node.NonceAt(ctx, s.Account.Address, head.Number) })
 	if err != nil || nonce == s.nonce && s.refusedFees != nil {
 		return err
 	}
+	if nonce < s.nonce && node != s.firstNode && head.Number.Uint64() < s.firstBlock {
+		return fmt.Errorf("its latest block %s has nonce %d, and block %d of %s has nonce %d",
+			head.Number, nonce, s.firstBlock, s.firstNode.Name, s.nonce)
+	}
 	if nonce > s.nonce && len(s.attempts) > 0 {
 		s.recordResult(ctx, node)
 	}
 	mayHaveUnknown := s.refusedFees == nil || nonce < s.nonce
-	s.nonceState = nonceState{nonce: nonce, refusedFees: map[*ethnode.Node]refusedOffer{}}
+	s.nonceState = nonceState{nonce: nonce, firstNode: node, firstBlock: head.Number.Uint64(),
+		refusedFees: map[*ethnode.Node]refusedOffer{}}
 	if mayHaveUnknown {
 		// A node without a pending state only leaves that transaction to the next one that is due.
 		if pendingNonce, err := node.PendingNonceAt(ctx, s.Account.Address); err == nil && pendingNonce > nonce {
@@ -121,8 +133,9 @@ func (s *sender) recordResult(ctx context.Context, node *ethnode.Node) {
 func (s *sender) sendFirst(ctx context.Context, at *block, actions []*action) (isSuspect bool, err error) {
 	now, isReplacement := s.Oracle.Now(), s.heldFees != nil
 	if waitTime := now.Sub(s.sentAt); isReplacement && waitTime >= 0 && waitTime < s.ReplaceAfter {
-		return false, nil
+		return false, s.resendHeldTransaction(ctx, at.node)
 	}
+	hasHeldTooLong := isReplacement && s.holder == at.node
 	if isReplacement && s.waitingAction.isOptional && s.optionalRetryAt.Before(s.sentAt) {
 		s.optionalRetryAt = now.Add(optionalBackoff)
 	}
@@ -138,7 +151,7 @@ func (s *sender) sendFirst(ctx context.Context, at *block, actions []*action) (i
 			if len(failures) > 0 {
 				s.warn("a more urgent transaction has failed", "error", errors.Join(failures...))
 			}
-			return !isAccepted || isReplacement || len(failures) > 0, nil
+			return !isAccepted || hasHeldTooLong || len(failures) > 0, nil
 		case due.isOptional:
 			s.optionalRetryAt = now.Add(optionalBackoff)
 			s.warn("an optional transaction has failed, and is postponed", "error", err)
@@ -149,6 +162,19 @@ func (s *sender) sendFirst(ctx context.Context, at *block, actions []*action) (i
 		}
 	}
 	return false, errors.Join(failures...)
+}
+
+// resendHeldTransaction sends the waiting transaction once after each change of the node, because the earlier one may have discarded it.
+// It ignores a refusal, which the next replacement handles.
+func (s *sender) resendHeldTransaction(ctx context.Context, node *ethnode.Node) error {
+	if node == s.holder {
+		return nil
+	}
+	if err := node.SendTransaction(ctx, s.heldTransaction); err != nil && !ethnode.IsAnswer(err) {
+		return fmt.Errorf("resend the transaction with nonce %d: %w", s.nonce, err)
+	}
+	s.holder = node
+	return nil
 }
 
 // sendAction returns false without an error if the node has refused the nonce or the fees, which no other action would change.
@@ -231,6 +257,7 @@ func (s *sender) submitTransaction(ctx context.Context, at *block, due *action, 
 	}
 	clear(s.refusedFees)
 	s.heldFees, s.sentAt, s.sentBlock = &fees, s.Oracle.Now(), at.head.Number.Uint64()
+	s.heldTransaction, s.holder = transaction, at.node
 	s.metrics.transactions.WithLabelValues(due.name, "sent").Inc()
 	s.Logger.Info("transaction sent", "action", due.name, "round", due.round, "nonce", s.nonce, "hash", transaction.Hash())
 	return true, nil
