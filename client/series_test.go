@@ -266,7 +266,7 @@ func TestCandlesBeforeAndAfterAMissingRoundAreComplete(t *testing.T) {
 	const missingRound = 7
 	network := newNetwork(12)
 	nodeURL := startDishonestNode(t, network, "/v1/rounds", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
-		if from, limit := parseParameter(r, "from"), parseParameter(r, "limit"); from > 0 && limit > 1 &&
+		if from, limit := parseParameter(r, "from"), parseParameter(r, "limit"); from > 0 &&
 			from <= missingRound && missingRound < from+limit {
 			http.Error(w, `{"error":{"code":"syncing","message":"a round is missing"}}`, http.StatusServiceUnavailable)
 		} else {

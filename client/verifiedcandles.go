@@ -28,11 +28,11 @@ func (c *Client) iterateVerifiedCandles(ctx context.Context, request candleReque
 			err = c.findNeverListedError(ctx, rest.window.pair)
 		}
 		for err == nil && !isStopped && rest.window.fromMs < min(rest.window.toMs, rest.newest.TimestampMs+1) {
-			if err = c.computeCandles(ctx, rest, visit); isMissingRound(err) {
+			if err = c.computeCandles(ctx, rest, false, visit); isMissingRound(err) {
 				// A page fails as a whole, so the missing round may follow the current candle.
 				current := rest
 				current.window.toMs = min(rest.window.toMs, rest.window.fromMs+rest.intervalMs)
-				err = c.computeCandles(ctx, current, visit)
+				err = c.computeCandles(ctx, current, true, visit)
 			}
 			if isMissingRound(err) {
 				err = c.visitIncompleteCandles(ctx, rest, visit)
@@ -51,7 +51,8 @@ func isMissingRound(err error) bool {
 
 // computeCandles visits the candles of request, whose window must start no later than its newest round.
 // With an error, it has visited those that the rounds before the failed read have ended.
-func (c *Client) computeCandles(ctx context.Context, request candleRequest, visit func(Candle) bool) error {
+// With halvesPages, it halves a page that lacks a round, down to one round, because a page can extend beyond the window.
+func (c *Client) computeCandles(ctx context.Context, request candleRequest, halvesPages bool, visit func(Candle) bool) error {
 	window, newest := request.window, request.newest
 	next, _, err := c.FindRoundAfter(ctx, time.UnixMilli(window.fromMs))
 	if err != nil {
@@ -61,12 +62,18 @@ func (c *Client) computeCandles(ctx context.Context, request candleRequest, visi
 		return visit(convertCandle(window.pair, candle))
 	})
 	keepResults := func(_ context.Context, _ string, results []pairResult) []pairResult { return results }
-	for first := next; next <= newest.Round; {
+	for first, maxRoundCount := next, newest.Round; next <= newest.Round; {
 		last := min(max(c.genesis.RoundAt(window.toMs)+1, next), newest.Round)
 		if next > first {
 			last = min(next+minCandleBatchRounds, newest.Round)
 		}
+		last = min(last, next+maxRoundCount-1)
 		for result, err := range iteratePairResults(ctx, c, window.pair, next, last, keepResults) {
+			// A hung endpoint would cost a timeout for each half.
+			if halvesPages && isMissingRound(err) && !errors.Is(err, context.DeadlineExceeded) && last > next {
+				maxRoundCount = min(last-next+1, MaxRangeRounds) / 2
+				break
+			}
 			if err == nil && next == first && result.isCertified && !result.isListed {
 				err = c.findNeverListedError(ctx, window.pair)
 			}

@@ -23,7 +23,7 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [KE20b](bugs/KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | partly fixed. Endpoints that all hide newer rounds look like a slow round. Reads of history still share one queue at a validator. | `TestOnlyEndpointHidesNewRoundsUntilItsRoundIsStale` (`client`), `TestRequestsOfOneAddressDelayAnotherByOneToken` (`internal/api/httpserver`). No expected failure: the first test asserts what remains, since no client can know of a round that every endpoint hides |
 | [KE21](bugs/KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | partly fixed. The steps of wide books no longer widen busy streams. After a vendor contradicts the others, the report is not firm for up to 15 s longer. | `TestFastClockLetsBusyBooksRefuteTheStepOfAWideBook`, `TestKnownAmbiguousInputsUnpriceAHealthyPair` (`internal/feed`), with expected failures |
 | [KE24](bugs/KE24-stream-abstentions.md) | streams and outages cause abstentions | partly fixed. With a round trip of 2 s, streams that deliver orders expire in a quarter of the samples. A stall, and a depeg that only the rate's last vendor shows, are assumptions. | `TestKnownSlowPingsExpireStreamsThatDeliverOrders`, `TestDepegWithOneVendorOfTheRateEqualsItsErrorInARally`, `TestStalledStreamsEqualAFallDuringTheStall` (`internal/feed`) |
-| [KE25](bugs/KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot calls a pair that was delisted in format 1 unlisted, until it has loaded the old committees. | `TestDelistingsNeedNoListOfPairs` (`client`), `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`) |
+| [KE25](bugs/KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot calls a pair that was delisted in format 1 unlisted, until it has loaded the old committees. | `TestDelistingsNeedNoListOfPairs` (`client`), `TestReadOfALostCommitteeByItsHashStartsARepair` (`internal/store`); expected failure: `TestKnownSnapshotCallsAPairThatWasDelistedInFormat1Unlisted` (`client`) |
 | [KP4](bugs/KP4-unpriced-round-after-outage.md) | the first round after an outage has no price | partly fixed. If honest members of at most a third of the weight committed before the outage ended, and the quorum needs them, that one round has no prices and can take half a period. | `TestFaultyTicksCannotSplitTheCommitsAfterAnOutage`, `TestTickQuorumOfASkippedRoundCannotCauseNoPrice`, `TestTicksOfDisconnectedMembersCompleteNoTickQuorum`, and the expected failure `TestCommitsOfAMinorityDuringAnOutageCostNoPrices` (`internal/protocol/scenarios/pacing`) |
 | [KP5](bugs/KP5-light-member-excluded-at-handover.md) | a timely light member is excluded during a committee change | partly fixed. With thousands of pairs, a flood can still keep a light new member out of its first round if the next committee is much larger than the current one. | `TestLightNewMemberCountsInItsFirstRoundAt8000Pairs`, and the expected failure `TestKnownLightMemberOfALargerCommitteeMissesItsFirstRound` (`internal/protocol/scenarios/sync`, with `-long`) |
 | [KP7](bugs/KP7-minority-of-pairs-unpriced.md) | faulty members unprice up to half of the pairs while a needed member is slow | partly fixed. Faulty members can still leave up to half of the pairs without a price while a needed member is over a quarter of the period late in every round, or later than the time budget allows. | `TestFirstLateRevealThatDecidesAPairCounts`, `TestLateCommitsThatDecideAPairCountAtOneSecond`, `TestMinorityOfPairsWaitsForACommitThatIsAFifthOfAPeriodLate`, `TestMinorityOfPairsWaitsForALateCommit`, `TestMinorityOfPairsWaitsForAMemberWithSlowLinks`, `TestLateEntriesForAThinPairCannotCauseAMissedDeadline`, and the expected failure `TestKnownSlowMemberLeavesAMinorityOfPairsUnpriced` (`internal/protocol/scenarios/inclusion`) |
@@ -39,7 +39,6 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [OP423](proposals-through-the-network.md#removals-beside-other-changes) | A removal that gets its quorum while another change is pending takes effect one epoch later (also KN21) | partly fixed. A listing is pending only in the last tenth of an epoch, also if it is approved as a file. A change of members can be pending for the whole epoch. | `TestListingThatIsApprovedAsAFileLeavesTheHandoverToARemoval`, and the expected failure `TestKnownRemovalBesideAPendingListingTakesAnotherEpoch` (`internal/proposals`) |
 | [CL1121](bugs/CL1121-typescript-view-never-passes-many-handovers.md) | A TypeScript view never got a round after many handovers on a distant link | partly fixed. A subscription with `from` still had no round after 60 s in one run on overloaded cores | `sdk/typescript/test/many-handovers.test.ts` |
 | [ST942](bugs/ST942-slow-subscribers-delay-resumed-streams.md) | With thousands of pairs, slow subscribers delay a stream that resumes | partly fixed. It remains for a resumed stream of whole JSON rounds | expected failure: `TestKnownSlowSubscribersAtRecentRoundsDelayAResumedOne` (`internal/api`) |
-| [CL1181](bugs/CL1181-candle-before-a-gap-is-incomplete.md) | In Go, the last candle before an unreadable round can be incomplete | partly fixed. It remains for that one candle | expected failure: `TestKnownCandleBeforeAnUnreadableRoundIsIncomplete` (`client`) |
 | [SO83](bugs/SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | open. Beside a noisy vendor, 227 of 260 reports are not firm in a calm market, and 125 of 130 in a trend. | `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
 | [SO92](bugs/SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | open. 9 of 15 reports are not firm. | `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
 | [SO134](bugs/SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | open. None of 16 reports is firm. | `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
@@ -119,6 +118,9 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CO1241](bugs/CO1241-backfill-replaces-catch-up.md) | A non-member's backfill request replaced its catch-up request | fixed | `TestBackfillDoesNotReplaceTheCatchUpOfANonMember` (`internal/node`) |
 | [CO313d](bugs/CO313d-gateway-keeps-no-stored-round.md) | A gateway stayed on a dropped branch if it could keep none of its rounds | fixed | `TestGatewayLeavesABranchOfWhichALostRestartKeepsNoStoredRound` (`internal/gateway`) |
 | [CL1190](bugs/CL1190-candle-searches-a-certificate-twice.md) | A verified candle at the base of a restart took 11 s beside a slow endpoint | fixed | `TestGoSDKBesideAFaultyEndpoint` (`internal/faulttest/faultproxy`), with the seeds of `make faultproxy` |
+| [EV1280](bugs/EV1280-stalled-node-stops-fee-raises.md) | A stalled fallback node stopped every further raise of the tip | fixed | `TestStalledNodeStopsNoRaiseOfTheTip` (`relay/internal/relayer`) |
+| [EV1281](bugs/EV1281-relayer-leaves-the-healthy-node.md) | The relayer returned to a node that discards transactions after every update | fixed | `TestNodeThatDiscardsTransactionsDelaysOnlyOneUpdate` (`relay/internal/relayer`) |
+| [CL1181](bugs/CL1181-candle-before-a-gap-is-incomplete.md) | In Go, the last candle before an unreadable round could be incomplete | fixed | `TestCandleBeforeAnUnreadableRoundIsComplete` (`client`) |
 | [CL1180](bugs/CL1180-verified-candles-at-a-gap.md) | Verified candles failed at a gap, and those before an unreadable round were incomplete | fixed | `TestCandlesBeforeAndAfterAMissingRoundAreComplete` (`client`) |
 | [CL1041](bugs/CL1041-check-age-ignores-a-fork.md) | TypeScript's `checkAge` ignored the fork alarm | fixed | `sdk/typescript/test/forks.test.ts` |
 | [CO1170](bugs/CO1170-standby-has-no-revocations.md) | A former standby had no copy of the revocations | fixed | `TestRevocationOfAListingOutlastsTheDecisionFile` (`internal/proposals`) |

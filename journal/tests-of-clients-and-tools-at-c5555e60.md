@@ -33,7 +33,7 @@ The source adapters were only read. The dashboard, live alerts, large committees
 ## Leads
 
 - A series read of an unlisted pair once failed at both gateways with "does not have the pending committee yet".
-- By reading, a Go stream bounds its buffer by compact bytes, so its decoded rounds can take hundreds of MB at 16,384 pairs.
+- By reading, a Go stream bounds its buffer by compact bytes, so its decoded rounds can take hundreds of MB at 16,384 pairs. That was a misreading: the bound of 8 MiB counts 24 bytes for each decoded result, which takes 40.
 - Four averages over old rounds timed out at one starved validator.
 - The new `committee approve` and `committee status` exit with "404 page not found" beside a running node of 0.3.0, although the approval takes effect.
 - By reading, `doctor` does not check a damaged `admin/proposals.json`, which prevents a start.

@@ -9,3 +9,4 @@
 **Cause.** A candle is now computed from every round. Both the search for its first round and the read of that round waited 2.5 s for another endpoint to supply the base's certificate.
 
 **Fix.** `FindRoundAfter` needs only linked headers, and no longer searches for certificates. The slowest of 100 seeds then took 8.9 s on a saturated machine. Nobody else has reviewed this, and TypeScript ran only its 8 seeds.
+By reading, TypeScript has no such search: its page of rounds starts at a time, so it looks for the certificate of each base once.

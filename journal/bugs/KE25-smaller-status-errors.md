@@ -26,3 +26,6 @@ which `oracle_pair_no_price` has as a label, so the alert no longer guesses from
 ## SDKs, with history proofs
 
 A committee lists its former pairs, so neither SDK asks an endpoint for the list of pairs. The two open cases of snapshots above are closed for format 2.
+
+For format 1, `TestKnownSnapshotCallsAPairThatWasDelistedInFormat1Unlisted` (`client`) is the expected failure. It also requires the right status once the download in the background has ended.
+A snapshot's methods wait for no request, so a fix would have to load every committee of format 1 before each client's first latest round: 53 requests in the measured chain, against Isolation.

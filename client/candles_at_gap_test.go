@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -9,11 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // The second candle has rounds 6 to 10, and round 11 proves its end. The node refuses each range that includes round 12.
-func TestKnownCandleBeforeAnUnreadableRoundIsIncomplete(t *testing.T) {
+func TestCandleBeforeAnUnreadableRoundIsComplete(t *testing.T) {
 	t.Parallel()
 	const roundCount, unreadableRound = 22, 12
 	network := newNetwork(0)
@@ -31,10 +29,6 @@ func TestKnownCandleBeforeAnUnreadableRoundIsIncomplete(t *testing.T) {
 	candles, err := collectRows(newClient(t, network, client.Options{RequestTimeout: time.Minute}, nodeURL).ReadCandles(t.Context(), query))
 	require.NoError(t, err)
 	require.Len(t, candles, 4)
-	var violation error
-	if !candles[1].IsComplete {
-		violation = errors.New("the candle of rounds 6 to 10 is incomplete, although the node serves rounds 1 to 11")
-	}
-	knownbug.ExpectFailure(t, "CL1181", violation)
-	require.Equal(t, []bool{true, false, true}, []bool{candles[0].IsComplete, candles[2].IsComplete, candles[3].IsComplete})
+	require.Equal(t, []bool{true, true, false, true},
+		[]bool{candles[0].IsComplete, candles[1].IsComplete, candles[2].IsComplete, candles[3].IsComplete})
 }
