@@ -71,3 +71,24 @@ func TestNodeThatDiscardsTransactionsDelaysOnlyOneUpdate(t *testing.T) {
 		f.requireRelayed(round)
 	}
 }
+
+func TestRelayerLeavesASlowNode(t *testing.T) {
+	f := newFixture(t)
+	proxy, fault := f.startProxy()
+	fault.Store(new(rpcFault(func(writer http.ResponseWriter, body string, forward func(http.ResponseWriter)) {
+		if strings.Contains(body, "eth_getBlockByNumber") {
+			f.network.AdvanceClock(2 * time.Second)
+		}
+		forward(writer)
+	})))
+	r := f.newRelayer(useNodes(proxy, f.node))
+	f.publishRound(time.Second, "100")
+	r.step()
+	f.mineBlock()
+	require.EqualValues(t, 1, f.readNonce(r), "a slow node still completes its step, because the others may be as slow")
+
+	fault.Store(new(rpcFault(func(http.ResponseWriter, string, func(http.ResponseWriter)) { panic(http.ErrAbortHandler) })))
+	round := f.publishRound(5*time.Second, "90")
+	require.Equal(t, []string{"update"}, r.settle())
+	f.requireRelayed(round)
+}

@@ -26,6 +26,8 @@ import (
 const (
 	// maxHeadAge is the age of a node's latest block beyond which the next node is tried.
 	maxHeadAge = time.Minute
+	// maxHeadLatency is the duration of the request for that block beyond which the next node is tried. A step has about 10 requests.
+	maxHeadLatency = time.Second
 	// logInterval separates two warnings of one kind.
 	logInterval = time.Minute
 )
@@ -113,12 +115,13 @@ func (r *Relayer) Step(ctx context.Context) error {
 	node, now := r.Nodes[r.nodeIndex], r.Oracle.Now()
 	var isSuspect bool
 	head, err := r.fetchHead(ctx, node)
+	isSlow := r.Oracle.Now().Sub(now) > maxHeadLatency
 	if err == nil {
 		isSuspect, err = r.relayAtHead(ctx, node, head)
 	}
 	_, isOracleError := errors.AsType[oracleError](err)
-	// A node can also fail silently: it falls behind, or does not pass transactions on.
-	if err != nil && !isOracleError || isSuspect || now.Sub(time.Unix(int64(head.Time), 0)) > maxHeadAge {
+	// A node can also fail silently: it is slow, falls behind, or does not pass transactions on.
+	if err != nil && !isOracleError || isSuspect || isSlow || now.Sub(time.Unix(int64(head.Time), 0)) > maxHeadAge {
 		r.nodeIndex = (r.nodeIndex + 1) % len(r.Nodes)
 	}
 	switch {
