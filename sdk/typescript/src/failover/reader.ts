@@ -83,12 +83,17 @@ export class Reader {
 
   /** Reads the latest round in the background at intervals, so that a client which reads only history does not expire. */
   refreshAgingCheckpoint(): void {
-    const { trust, probePairs } = this.verifier;
+    const { trust } = this.verifier;
     const maxAgeMs = trust.options.maxCheckpointAgeMs / 4;
     if (trust.ageMs <= maxAgeMs || performance.now() < this.#nextRefreshTimeMs) return;
     this.#nextRefreshTimeMs = performance.now() + Math.min(CHECKPOINT_REFRESH_INTERVAL_MS, maxAgeMs);
+    this.startCheckpointRefresh(undefined);
+  }
+
+  /** Reads the latest round in the background. Only its single requests have a timeout, so it passes any number of handovers. */
+  startCheckpointRefresh(signal: Signal): void {
     // The trust state keeps a fork or a truncation for the next read.
-    this.#requestRound("latest", { pairs: probePairs }, undefined).catch(() => undefined);
+    this.#requestRound("latest", { pairs: this.verifier.probePairs }, signal).catch(() => undefined);
   }
 
   /** Returns a round with at least the selected pairs. The latest is fresh, and not older than any round verified before the call. */

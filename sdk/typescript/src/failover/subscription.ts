@@ -1,4 +1,4 @@
-import { addJitter, RequestScope, runWithTimeout, type Signal, sleep } from "../util/cancellation.js";
+import { addJitter, RequestScope, runWithTimeout, type Signal, sleep, TimeoutError } from "../util/cancellation.js";
 import { hasApiCode, ignoreEndpointError, type Source } from "../transport/endpoint.js";
 import { NotListedError, type TruncatedError, UnavailableError, UnsupportedFormatError } from "../util/errors.js";
 import { type EventReader, LatestEventReader, OrderedEventReader } from "../transport/event-readers.js";
@@ -211,6 +211,9 @@ export class Subscription {
         // The deadline also covers the handovers and committees that the round needs. Those that arrive in time stay verified.
         const verifyEvent = () => this.#verifyEvent(round, followsBase, { ...source, signal: scope.signal }, minRound);
         const snapshot = await verifyEvent().catch(async (error: unknown) => {
+          // The requests that every connection repeats can exceed the deadline by themselves.
+          if (scope.signal.reason instanceof TimeoutError && this.reader.verifier.trust.isStale)
+            this.reader.startCheckpointRefresh(source.signal);
           if (!(error instanceof NoFormat1ProofError && isOrdered)) throw error;
           // Each page of these headers has its own timeout.
           clearInterval(interval);

@@ -28,6 +28,7 @@ import { RetirementCheck } from "./retirement.js";
 
 /** Bounds the requests for one truncation. */
 const MAX_FOLLOWED_RESTARTS = 4;
+const MAX_CONCURRENT_PROOFS = 8;
 const OTHER_LEAF_REASON = "the history of the higher one lacks the lower one";
 
 /** An unverified header. That of a latest value can carry the last leaves of its history. */
@@ -315,8 +316,14 @@ export class Verifier {
     await proveHandover(last, next);
     if (this.#lastHandover?.header.hash !== last.hash) this.#lastHandover = new Anchor(last);
     const stable = this.#lastHandover.hasHistoryRoot ? this.#lastHandover : next;
-    for (const handover of handovers.slice(0, -1))
-      await proveHandover(handover, next.findLeaf(getLeafIndex(handover)) === undefined ? stable : next);
+    for (const earlier = handovers.slice(0, -1); earlier.length > 0;) {
+      const proofs = earlier
+        .splice(0, MAX_CONCURRENT_PROOFS)
+        .map((handover) => proveHandover(handover, next.findLeaf(getLeafIndex(handover)) === undefined ? stable : next));
+      // One failure must not discard the proofs that are still in flight.
+      await Promise.allSettled(proofs);
+      await Promise.all(proofs);
+    }
   }
 
   /** Returns the certified handovers that lead from `trusted` to the committee of the unverified `header`. */

@@ -7,16 +7,36 @@ export type Signal = AbortSignal | undefined;
 /** The reason with which the timeout of a RequestScope aborts its signal. */
 export class TimeoutError extends UnavailableError {}
 
+const abortCallbacks = new WeakMap<AbortSignal, Set<() => void>>();
+
+function runAbortCallbacks(this: AbortSignal): void {
+  for (const callback of abortCallbacks.get(this) ?? []) callback();
+}
+
+/**
+ * Calls `callback` when `signal` aborts, and returns the function that removes it. All callbacks of a signal share one listener:
+ * any number of concurrent requests can have the same signal, and Node.js reports more than 10 listeners as a leak.
+ */
+function addAbortCallback(signal: AbortSignal, callback: () => void): () => void {
+  const callbacks = abortCallbacks.get(signal) ?? new Set();
+  abortCallbacks.set(signal, callbacks.add(callback));
+  if (callbacks.size === 1) signal.addEventListener("abort", runAbortCallbacks);
+  return () => {
+    if (callbacks.delete(callback) && callbacks.size === 0) signal.removeEventListener("abort", runAbortCallbacks);
+  };
+}
+
 /** The lifetime of a request or a wait: it ends on the caller's signal, on a timeout or on `close`. */
 export class RequestScope {
   readonly #controller = new AbortController();
   readonly #parentSignal: Signal;
+  readonly #removeAbortCallback: (() => void) | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(parentSignal: Signal) {
     parentSignal?.throwIfAborted();
     this.#parentSignal = parentSignal;
-    parentSignal?.addEventListener("abort", this.close);
+    this.#removeAbortCallback = parentSignal && addAbortCallback(parentSignal, this.close);
   }
 
   get signal(): AbortSignal {
@@ -35,7 +55,7 @@ export class RequestScope {
 
   readonly close = (): void => {
     this.stopTimeout();
-    this.#parentSignal?.removeEventListener("abort", this.close);
+    this.#removeAbortCallback?.();
     this.#controller.abort(this.#parentSignal?.reason);
   };
 }
@@ -95,10 +115,7 @@ export function raceSignal<Value>(promise: Promise<Value>, signal: Signal): Prom
       reject(signal.reason as Error);
     };
     if (signal.aborted) rejectWithReason();
-    signal.addEventListener("abort", rejectWithReason);
-    void promise.then(resolve, reject).finally(() => {
-      signal.removeEventListener("abort", rejectWithReason);
-    });
+    void promise.then(resolve, reject).finally(addAbortCallback(signal, rejectWithReason));
   });
 }
 
