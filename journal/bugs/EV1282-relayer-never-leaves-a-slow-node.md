@@ -1,0 +1,12 @@
+# EV1282: the relayer never left a slow EVM node
+
+- **State:** fixed
+- **Found by:** an independent tester (a model), on real processes
+- **Test:** `TestRelayerLeavesASlowNode` (`relay/internal/relayer`)
+
+**Symptom.** The first of two `--rpc` nodes answered each request within the timeout of 10 s. At 4 s, updates were 31 to 43 s late. At 8.7 s, each one reverted as too old, and the adapter kept the price from before a fall.
+
+**Cause.** A step has about 10 sequential requests, and no reason to leave a node depended on their duration.
+
+**Fix.** The relayer leaves a node after a step whose request for the latest block has taken over a second. It completes that step, because every node may be as slow.
+The whole step's duration is no measure, since it includes the oracle's endpoints. A node that answers only that request quickly is still not left.
