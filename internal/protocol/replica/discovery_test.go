@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -179,6 +180,33 @@ func TestLagProofsDelayARestartOnlyAsFarAsTheyProveALag(t *testing.T) {
 			require.False(t, d.members[0].Status().IsRecovered)
 			d.runFor(1500 * time.Millisecond)
 			require.NotZero(t, d.restartedAt)
+		})
+	}
+}
+
+func TestCurrentThirdEndsTheDiscoveryOnlyOnceItsRoundsAreStored(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		height      uint64
+		isRecovered bool
+	}{"at the tip": {5, true}, "one round ahead": {7, false}, "far ahead": {61, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newOldDisks(t)
+			d.startMembers(3)
+			d.runFor(time.Second)
+			member, committee := d.members[0], d.builder.Tip.Genesis.Committee
+			require.False(t, member.Status().IsRecovered)
+
+			// Member 3 has an intact disk, and member 1 has just fetched its rounds. Member 0 had reached the answers of 1 and 2.
+			hash := committee.Hash()
+			status := &wire.Status{Signing: &wire.SigningStatus{CommitteeTag: binary.BigEndian.Uint64(hash[:]) | 1, MinRestart: 1}}
+			member.Connect(d.now, committee.Members[3].PublicKey)
+			for _, id := range []int{1, 3} {
+				member.Receive(d.now, committee.Members[id].PublicKey, &wire.Message{Height: test.height, Body: &wire.Message_Status{Status: status}})
+			}
+			member.Advance(d.now)
+			require.Equal(t, test.isRecovered, member.Status().IsRecovered)
 		})
 	}
 }

@@ -36,6 +36,14 @@ func (s Situation) HasCurrentThird() bool {
 	return s.Members.Committee.ReachesThird(s.sumWeights(func(member int) bool { return s.getStatus(member).GetFence() == 0 }))
 }
 
+// hasReachedCurrentThird is HasCurrentThird for the members that are not ahead. One of them may have fetched its rounds
+// after it answered the handshake from an old disk.
+func (s Situation) hasReachedCurrentThird() bool {
+	return s.Members.Committee.ReachesThird(s.sumWeights(func(member int) bool {
+		return s.getStatus(member).GetFence() == 0 && (member == s.Members.Self || !s.isAhead(s.Members.Peers[member]))
+	}))
+}
+
 // getFirstHandoverRound returns the lowest round in which the committee of Tip can hand over.
 func (s Situation) getFirstHandoverRound() uint64 {
 	if !s.Tip.PendingCommitteeHash().IsZero() {
@@ -103,7 +111,7 @@ func (r *Requester) HasDiscoveryEnded(s Situation) bool {
 	case s.Lag.IsHandoverProven:
 		return false
 	case s.HasCurrentThird():
-		return true
+		return s.hasReachedCurrentThird()
 	case r.connectedSince == 0:
 		return false
 	}
