@@ -5,7 +5,7 @@ build:
 	go build -o bin/ ./cmd/... ./examples/liquidator ./check/cmd/oracle-check
 
 test:
-	go test ./...
+	go test -timeout 60m ./...
 
 # These packages take most of the processor time and disk syncs, and have no deadline in real time.
 SIMULATION_PACKAGES = ./internal/faulttest/sim ./internal/protocol/replica ./internal/protocol/scenarios/... ./internal/feed

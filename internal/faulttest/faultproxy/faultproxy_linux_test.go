@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -30,7 +31,7 @@ import (
 var (
 	firstSeed   = flag.Uint64("first-seed", 1, "the seed of the first case")
 	seedCount   = flag.Uint64("seeds", 8, "the number of cases for each runner")
-	concurrency = flag.Int("concurrency", 0, "the number of cases that run at once; by default 8 for Go and 2 for TypeScript")
+	concurrency = flag.Int("concurrency", 0, "the number of cases that run at once; by default up to 8 for Go, and 2 for TypeScript")
 	goRunner    = flag.String("go", "", "the command of a Go runner, such as one built with another release; by default ./runner")
 	tsRunner    = flag.String("typescript", "", "the command of the TypeScript runner")
 
@@ -39,14 +40,14 @@ var (
 )
 
 func TestGoSDKBesideAFaultyEndpoint(t *testing.T) {
-	runScenarios(t, buildGoRunner(t), cmp.Or(*concurrency, 8))
+	runScenarios(t, buildGoRunner(t), getGoConcurrency())
 }
 
 func TestGatewayBesideAFaultyUpstream(t *testing.T) {
 	f := newFixture(t)
 	// An empty gateway starts at the successor of its checkpoint.
 	f.currentCheckpoint = f.input.Checkpoint
-	f.runCases(t, buildGoRunner(t), cmp.Or(*concurrency, 8), f.listGatewayExpectations())
+	f.runCases(t, buildGoRunner(t), getGoConcurrency(), f.listGatewayExpectations())
 }
 
 // It has the seeds and expectations of the Go SDK, so the two agree on every value and error code.
@@ -86,6 +87,9 @@ func fetchBody(url string) string {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20))
 	return string(body)
 }
+
+// getGoConcurrency allows one case for each core, because all cases start with a burst of verification under a timeout in real time.
+func getGoConcurrency() int { return cmp.Or(*concurrency, min(8, runtime.NumCPU())) }
 
 func buildGoRunner(t *testing.T) []string {
 	if *goRunner != "" {
