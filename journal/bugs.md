@@ -148,6 +148,8 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [SO281](bugs/SO281-same-dispersed-vendors.md) | Dispersed venues gave a firm price 62 bps off | fixed | `TestDispersedVenuesOnOneSideOfTheMarketGiveNoFirmPrice`, `TestTwoOfThreeVendorsShowADispersion`, `TestBoundsReachTheMarketFromTheEdgeOfADispersion` (`internal/feed`) |
 | [SO607](bugs/SO607-outlier-erases-a-crash.md) | One outlier erased a crash that the validators had already seen | fixed | `TestOutlierErasesNoEarlierMoveOfItsVendor`, `TestFrequentOutliersBesideFrozenVendorsHideNoMove`, `TestOutlierThatUndoesAMoveDoesNotHideIt` (`internal/feed`) |
 | [SC1](bugs/SC1-old-polls-in-a-fall.md) | Old polls gave firm prices in a falling market | fixed | `TestBoundsOfSlowPollsContainTheStartOfAFall`, `TestBoundsOfABusyHostContainTheStartOfAFall`, `TestEarlySampleContainsTheStartOfAFall`, `TestBoundsOfAShortStallContainTheStartOfAFall` (`internal/feed`) |
+| [HI1193](bugs/HI1193-fresh-before-the-rounds-of-a-current-third.md) | A validator on an old snapshot served an old round as fresh while it fetched the later ones | fixed | `TestCurrentThirdEndsTheDiscoveryOnlyOnceItsRoundsAreStored` (`internal/protocol/replica`) |
+| [OP1291](bugs/OP1291-backup-copies-temporary-files.md) | The documented backup of the history failed while a member proposed a change | fixed | None. It was a race in a command of the manual |
 | [OP1191](bugs/OP1191-doctor-ignores-damaged-decisions.md) | `doctor` passed a home whose damaged decisions prevent a start | fixed | `TestTruncatedDecisionsFailTheHome` (`internal/cli/doctor`) |
 | [OP1192](bugs/OP1192-command-of-another-release.md) | A committee command beside a validator of 0.3.0 said only "404 page not found" | fixed | `TestMissingRouteNamesTheOtherRelease` (`internal/home/admin`) |
 | [OP1140](bugs/OP1140-backup-forgets-a-revocation.md) | A restored backup approved a listing that the operator had revoked | fixed | `TestRevocationOfAListingOutlastsTheDecisionFile` (`internal/proposals`) |
