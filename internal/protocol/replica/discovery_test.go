@@ -201,9 +201,10 @@ func TestCurrentThirdEndsTheDiscoveryOnlyOnceItsRoundsAreStored(t *testing.T) {
 			// Member 3 has an intact disk, and member 1 has just fetched its rounds. Member 0 had reached the answers of 1 and 2.
 			hash := committee.Hash()
 			status := &wire.Status{Signing: &wire.SigningStatus{CommitteeTag: binary.BigEndian.Uint64(hash[:]) | 1, MinRestart: 1}}
+			message := &wire.Message{Height: test.height, Body: &wire.Message_Status{Status: status}}
 			member.Connect(d.now, committee.Members[3].PublicKey)
 			for _, id := range []int{1, 3} {
-				member.Receive(d.now, committee.Members[id].PublicKey, &wire.Message{Height: test.height, Body: &wire.Message_Status{Status: status}})
+				member.Receive(d.now, committee.Members[id].PublicKey, message)
 			}
 			member.Advance(d.now)
 			require.Equal(t, test.isRecovered, member.Status().IsRecovered)
