@@ -73,6 +73,7 @@ Each file records one design decision: the problem, every option with its number
 - [Detecting frozen quotes](staleness.md)
 - [The history of the quotes: restarts, short histories, clocks and pauses](quote-history.md)
 - [Wrong firm prices that were kept for their share](wrong-firm-prices.md)
+- [Two faulty vendors that look like one wrong vendor](look-alike-faults.md)
 - [What the sources can establish](source-limits.md)
 - [Cached polls, and saves during slow rounds](cached-polls-and-slow-saves.md)
 - [The price guard](price-guard.md)

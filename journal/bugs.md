@@ -56,18 +56,17 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | partly fixed. It remains at the first start after an upgrade from 0.3.0, and after several lost logs within 34 s | expected failure: `TestKnownSecondPowerLossWithALostLogNeedsTheOperator` (`internal/protocol/scenarios/recovery`); `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`) |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check shares bans and `min_interval` with the running feed, except at a currency vendor whose polls leave no gap. | `TestProbeSharesTheMinIntervalOfTheRunningFeed`, and the expected failure `TestKnownProbeWithItsOwnSymbolsExceedsMinIntervalAtAShortPeriod` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
-| [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | open. Dating quotes by the members' clock was not built. It would help a single slow member, but not if most of the weight is slow. | The expected failures `TestKnownLagBesideASlowClockEqualsOneWrongVendor` and `TestKnownAmbiguousInputsSetAWrongPrice` (`internal/feed`) |
-| [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. The last vendor of a rate is fixed, and the known seed of two frozen rates passes. Busy books that follow two frozen rates still outvote the right vendor. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`); expected failure: `TestKnownBusyBooksThatFollowTwoFrozenRatesOutvoteTheRightVendor` (`internal/feed`) |
+| [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. It remains if the asset falls with the stablecoin, so that the derived books hardly move. The complete rule was built, and failed. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`), `TestBusyBooksThatFollowTwoFrozenRatesOutvoteNoVendor` (`internal/feed`); expected failure: `TestKnownAssetThatFallsWithItsFrozenRateKeepsItsPrice` (`internal/feed`) |
 | [KE13](bugs/KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | partly fixed. It remains if every upstream lags and misreports the members' clock. The deleted wait of 30 s after each start closed that case. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`); expected failure: `TestKnownWipedGatewayTrustsAnUpstreamThatLagsAsMuchAsItsClock` (`internal/gateway`) |
 | [SO282](bugs/SO282-lying-third-widens-bounds.md) | A lying third beside a few abstentions leaves no usable bounds | open. A report that neither estimates nor objects needs a new signed format. Omitting the reach to a quorum's estimates beside a quorum of narrow bounds was not tried. | `TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers` (`chain`); expected failure: `TestKnownFaultyThirdBesideAnAbstentionLeavesNoUsableBounds` (`chain`) |
 | [CL120](bugs/CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | partly fixed. The client waits for other endpoints for only 0.5% of the checkpoint's age, from 500 ms, so a slower honest endpoint comes too late. Without any honest endpoint, it is an assumption. | `TestStaleCheckpointHidesNoRetirement` (`client`), `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`); expected failure: `TestKnownRetiredKeysForgeTheLatestPriceBesideASlowEndpoint` (`client`) |
-| [SO211](bugs/SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | partly fixed. Two vendors that are frozen behind 9 or more replicas each still set a firm price after a start without history. | `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks`, and the expected failure `TestKnownManyFrozenReplicasEqualTwoActiveVendors` (`internal/feed`) |
+| [SO211](bugs/SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | partly fixed. Two vendors that are frozen behind 9 or more replicas each still set a firm price after a start without history, until their first cycle ends. The complete rule was built, and failed. | `TestManyFrozenReplicasSetNoPriceOnceTheFirstHasRepeated`, `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks`, and the expected failure `TestKnownManyFrozenReplicasEqualTwoActiveVendors` (`internal/feed`) |
 | [CL312](review-history-proofs.md) | A gateway stores past rounds that retired keys have forged | partly fixed. It remains for committees that retired in format 1. The SDKs refuse those rounds, but a reader of plain JSON gets them. | `TestRetiredKeysCannotForgeAPastRoundOfACatchUp`, `TestForgedHandoverRaisesTheAlarmInsteadOfStallingACatchUp` (`internal/gateway`); expected failure: `TestKnownRetiredKeysOfFormat1ForgeAPastRoundOfACatchUp` (`internal/gateway`) |
 | [KE18](bugs/KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term, and forged rounds of it | partly fixed. In format 2, past rounds and bundles need a proof under unretired keys. In format 1, an offline audit accepts retired keys. | `TestRetiredKeysCannotForgeABundle` (`client`), `TestRetiredKeysCannotForgeHistoryOfTheirTerm` (`client`); expected failure: `TestKnownRetiredKeysForgeABundleOfFormat1` (`client`) |
 | [KE15](bugs/KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | partly fixed. In format 2, an endpoint without a proof of descent serves no price. In format 1, the SDKs can still miss a fork. | `TestOtherBranchServesNoPriceWithoutItsProof` (`client`); expected failure: `TestKnownOtherBranchOfFormat1ServesItsLatestRound` (`client`) |
 | [CL70](bugs/CL70-proxy-hides-branch.md) | Behind a proxy, a read by round moved a client to the other branch | partly fixed. In format 2, each answer is proven against the checkpoint. Format 1 has no such proof. | `TestOtherBranchServesNoRoundBeforeTheCheckpoint` (`client`), `TestOtherBranchServesNoRoundAfterTheCheckpoint` (`client`); expected failure: `TestKnownProxyHidesTheOtherBranchOfFormat1` (`client`) |
 | [CL205](bugs/CL205-http2-couples-history-and-latest.md) | Over HTTP/2, reads of history stopped reads of the latest price | partly fixed. At most 4 lists run at once, and on a link that is too slow for those, a latest read can still time out. | `TestHistoryOnASaturatedLinkStopsNoLatestRead` (`client`); expected failure: `TestKnownFourListsOnASlowLinkStopALatestRead` (`client`) |
-| [KN7](bugs/KN7-firm-reports-over-50-bps.md) | Firm reports are over 50 bps off without a vendor fault | open. The true price of a thin pair jumps after the final poll, which only a later poll or a stream can show. That also caused 3 of 280,000 certified prices. | The expected failure `TestKnownJumpAfterTheFinalPollEqualsACalmMarket` (`internal/feed`) |
+| [KN7](bugs/KN7-firm-reports-over-50-bps.md) | Firm reports are over 50 bps off without a vendor fault | open. The true price of a thin pair jumps after the final poll, which only a later poll or a stream can show. An unreviewed proof says that no report with a bound is right in every such run. That also caused 3 of 280,000 certified prices. | The expected failure `TestKnownJumpAfterTheFinalPollEqualsACalmMarket` (`internal/feed`) |
 | [KN15](bugs/KN15-adapters-never-read-a-live-vendor.md) | No adapter has read a live vendor | open | None is possible: it needs live vendors, and no error is known |
 | [KN20](bugs/KN20-liveness-of-restarts.md) | Restarts are slow beside faulty members, and probably have more liveness defects | open | expected failure: `TestKnownFaultyMemberDelaysARestart` (`internal/protocol/scenarios/recovery`) |
 | [KN22](bugs/KN22-untested-overload-and-blocked-panic.md) | A panic can block on a full standard error, and some overloads are untested | partly fixed. It remains for a pipe that the process may not open again, and for a file on a hung disk. Three overloads are untested. | `TestPanicEndsTheProcessWhileNothingReadsItsStandardError`, `TestLogStillWaitsForASlowReaderOfTheStandardError` (`internal/support/logqueue`). No expected failure: it needs a hung disk, or a pipe of another user |
@@ -111,6 +110,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | fixed | `TestSlowClockHidesNoLagFromAVendorWithoutTimestamps`, `TestHandshakeOfAStreamShowsTheClockOfItsServer` (`internal/feed`) |
 | [CO1270](bugs/CO1270-lagging-upstream-counts-as-failed.md) | A gateway reported healthy upstreams as unavailable | fixed | `TestUpstreamThatLacksTheRoundOfATranscriptHasNotFailed` (`internal/gateway`) |
 | [CO1171](bugs/CO1171-logged-round-has-no-reveals.md) | A round from the signers' logs had its reveals on no running node | fixed | `TestNextActiveNodeGetsTheRevealsOfTheLoggedRound` (`internal/node`) |
 | [CO1173](bugs/CO1173-launch-with-standbys-hangs.md) | A launch hung if every session went to a member's second node | fixed | `TestPeerThatKnowsOnlyTheAddressOfAStandbyFindsItsActiveNode` (`internal/node`) |

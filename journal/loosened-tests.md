@@ -13,6 +13,7 @@ Two reviews of 4f00945 (by models) listed the tests and checks that had been loo
 | The generator of stopped vendors | Inputs removed after seeds 70106 and 70249 | Restored in 16c3ebb, as `TestStoppedVendorsThatConvertAtTheirFrozenRateSetNoWrongPrice` |
 | `TestRestartWithHistoryCausesNoWrongPrice` | An overdue book excused a price | Restored in 64f8a76 |
 | `TestStepsOfEitherClockLeaveNoDelay` | Required a false lag after a vendor's clock had been ahead | Restored to the assertions of 4f00945. That case is an expected failure (KE21), because a delay of 0 there is the wrong price of KE6 |
+| `HandlerTransport` | It now adds the `Date` header, as the market's real server does | No limit changed. Without the header, [the fix of KE6](look-alike-faults.md) leaves a pair of `TestOneFaultyVendorDoesNotMoveTheReport` without a firm price 20 s after the start of a bias |
 
 ### Floors over all pairs
 

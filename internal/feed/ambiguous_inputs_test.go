@@ -39,15 +39,6 @@ func TestKnownAmbiguousInputsSetAWrongPrice(t *testing.T) {
 			}
 			return newStreamQuote(100, elapsed)
 		},
-		// Two streams have been 30 s late from the start, which a slow clock hides. The third has no timestamps.
-		"KE6": func(vendorIndex int, elapsed time.Duration) stream.Quote {
-			if vendorIndex == 2 {
-				return newStreamQuote(map[bool]float64{false: 100, true: 85}[elapsed > ambiguousFaultAt+time.Second], elapsed)
-			}
-			quote := newStreamQuote(100, elapsed)
-			quote.Timestamp = time.Now()
-			return quote
-		},
 	} {
 		t.Run(bugID, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -83,6 +74,15 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 				return newStreamQuote(85, elapsed)
 			}
 			return newStreamQuote(84+float64(elapsed/time.Second%2), elapsed)
+		},
+		// Two streams have been 30 s late from the start, which a slow clock hides. The third has no timestamps.
+		"KE6": func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			if vendorIndex == 2 {
+				return newStreamQuote(map[bool]float64{false: 100, true: 85}[elapsed > ambiguousFaultAt+time.Second], elapsed)
+			}
+			quote := newStreamQuote(100, elapsed)
+			quote.Timestamp = time.Now()
+			return quote
 		},
 		// Two quiet books freeze, and then send one error of 10 bps with new sizes.
 		"SO73": func(vendorIndex int, elapsed time.Duration) stream.Quote {

@@ -54,6 +54,8 @@ type endpoint struct {
 	retryAfter time.Duration
 	// cacheAge is the Age header of the last response, plus snapshotInterval.
 	cacheAge, snapshotInterval time.Duration
+	// serverClock is that of the last response with status 200.
+	serverClock stream.ServerClock
 	// symbolsQuery is the parameter that lists the symbols, or empty. symbolsRequest is request with that list, or nil.
 	symbolsQuery   string
 	symbolsRequest atomic.Pointer[http.Request]
@@ -198,6 +200,7 @@ func (e *endpoint) fetchBody(ctx context.Context) ([]byte, *pollError) {
 		return nil, newStatusError(response)
 	}
 	e.cacheAge = parseCacheAge(response.Header) + e.snapshotInterval
+	e.serverClock = stream.ParseServerClock(response.Header)
 	e.body.Reset()
 	if response.ContentLength <= e.maxResponseBytes {
 		if _, err := e.body.ReadFrom(io.LimitReader(response.Body, e.maxResponseBytes+1)); err != nil {

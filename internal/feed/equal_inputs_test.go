@@ -72,24 +72,6 @@ func TestKnownManyFrozenReplicasEqualTwoActiveVendors(t *testing.T) {
 		[]scriptedVendor{active, active, third}, []scriptedVendor{frozen, frozen, third}, 80)
 }
 
-// In the healthy run a vendor without timestamps turns wrong 10 s before the sample. In the other the price falls then,
-// the other streams have always been 15 s late, and the local clock is as slow.
-func TestKnownLagBesideASlowClockEqualsOneWrongVendor(t *testing.T) {
-	const sampleAt = 2 * time.Minute
-	falling := newConstantPath(100).stepTo(85, sampleAt-10*time.Second)
-	listVendors := func(getPrice pricePath, lag, clockError time.Duration) []scriptedVendor {
-		dated := newDirectVendor(func(elapsed time.Duration) bookMap {
-			book := newStreamQuote(getPrice(elapsed-lag), elapsed)
-			// The local clock shows virtualStart plus elapsed, and the vendor's clock is right.
-			book.Timestamp = virtualStart.Add(elapsed - clockError - lag)
-			return bookMap{"X-USD": book}
-		})
-		return []scriptedVendor{dated, dated, newTrackingVendor(falling, getBusyOrderTime)}
-	}
-	expectWrongPriceFromHealthyInput(t, "KE6", sampleAt,
-		listVendors(newConstantPath(100), 0, 0), listVendors(falling, 15*time.Second, -15*time.Second), falling(sampleAt))
-}
-
 // Both vendors resume trading after their streams have failed. TestTwoHaltedVendorsResumeOnlyBesideAThird has the same input
 // from markets that stay post-only, whose true price is unknown. The price returns with the streams.
 func TestKnownHaltOutlastsTheLossOfEveryStream(t *testing.T) {

@@ -66,7 +66,23 @@ func (s *snapshot) newEvaluator(failedVendors liveness.VendorSet) *evaluator {
 		}
 		e.rates = append(e.rates, rate)
 	}
+	e.fusion.RateErrors = e.measureRateErrors()
 	return e
+}
+
+// measureRateErrors follows the evaluation of e.rates. It adds the listed pairs of stablecoins that no source converts by.
+func (e *evaluator) measureRateErrors() *liveness.RateErrors {
+	var errors liveness.RateErrors
+	for _, rate := range e.rates {
+		errors.AddRate(&rate.Fusion)
+	}
+	for _, stablecoin := range stablecoins {
+		if index, isListed := e.plan.indexes[stablecoin+"-USD"]; isListed {
+			e.evaluatePair(e.plan.pairs[index])
+			errors.AddRate(&e.fusion)
+		}
+	}
+	return &errors
 }
 
 func (e *evaluator) evaluatePair(planned *pairPlan) pairReport {

@@ -84,6 +84,7 @@ func (f *Feed) applyResponse(polled *source, startedAt time.Time) {
 	f.mutex.Lock()
 	maxPollInterval := f.getMaxPollInterval(polled)
 	f.responseCount++
+	polled.serverClock = polled.endpoint.serverClock
 	f.mutex.Unlock()
 
 	received := &response{polled.entries, startedAt, time.Since(startedAt), polled.endpoint.cacheAge, polled.isStandbyPoll}

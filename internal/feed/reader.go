@@ -52,6 +52,7 @@ func (f *Feed) newSourceReader(current *source, now time.Time) sourceReader {
 		Now: toInstant(now), Window: f.getWindow(current), Grace: f.getGrace(current), IsStream: current.client != nil,
 		IsRateLimited: current.history.minInterval > f.schedule.period,
 	}
+	timing.ServerLead, timing.HasServerClock = current.serverClock.MeasureLead(now)
 	reader := sourceReader{
 		Reader: current.table.NewReader(timing), wallTime: now, maxObservationAge: f.schedule.getMaxAge(&current.history),
 		sourceAge: timing.Now.Sub(current.table.ObservedAt), expiredState: liveness.StateExpired,

@@ -25,6 +25,8 @@ type scriptedVendor struct {
 	isInverted           bool
 	minInterval, latency time.Duration
 	getBooks             func(elapsed time.Duration) bookMap
+	// getServerTime sets the Date header of each poll, and may be nil.
+	getServerTime func() time.Time
 }
 
 // scriptedTest passes the books of vendors to successive feeds of one state directory.
@@ -127,6 +129,9 @@ func (s *scriptedTest) restartAfter(downtime time.Duration) {
 }
 
 func (v scriptedVendor) servePolls(writer http.ResponseWriter, request *http.Request) {
+	if v.getServerTime != nil {
+		writer.Header().Set("Date", v.getServerTime().UTC().Format(http.TimeFormat))
+	}
 	serveQuotes(v.listEntries)(writer, request)
 	if v.latency > 0 {
 		time.Sleep(v.latency)

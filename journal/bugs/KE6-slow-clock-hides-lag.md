@@ -1,8 +1,8 @@
 # KE6: a slow clock hides the lag of two streams
 
-- **State:** open. It was listed as an assumption, because two timely vendors, a right clock and one wrong vendor give the same quotes. But the node also has the members' clock readings. Dating quotes by their weighted median [was not built](../sound-price-rules.md#not-fixed), and would not help if most of the weight is slow.
+- **State:** fixed. The `Date` header of a vendor without timestamps now exposes the lag, and without that header the bounds cover both runs. [The design](../look-alike-faults.md#a-slow-clock-hides-the-lag-of-two-streams-ke6) has the costs and the limits. The account below precedes that fix.
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** The expected failures `TestKnownLagBesideASlowClockEqualsOneWrongVendor` and `TestKnownAmbiguousInputsSetAWrongPrice` (`internal/feed`)
+- **Test:** `TestSlowClockHidesNoLagFromAVendorWithoutTimestamps`, `TestHandshakeOfAStreamShowsTheClockOfItsServer`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`)
 
 Timestamps that stepped ahead were ignored, although a recovery looks the same. They now count, which widens KE21. A supporter is also dated by the clock of the dissenter; that rule has no test of its own.
 
@@ -18,5 +18,5 @@ The members' clock was considered again, by reading only. A certified price need
 
 ## The two runs
 
-The first test has both runs with equal inputs: a vendor without timestamps that turns wrong, and a fall beside two streams and a clock that are all 15 s late. Bounds for 15 s after each step of that vendor are right in both.
-That was not built. Binance has no timestamps, so each of its errors would widen its pairs for 15 s at every validator, as a fast clock does in KE21. The same two late vendors without timestamps would still give a wrong price (KE11).
+An expected failure had both runs with equal inputs: a vendor without timestamps that turns wrong, and a fall beside two streams and a clock that are all 15 s late. Bounds for 15 s after each step of that vendor are right in both.
+That was not built then. Binance has no timestamps, so each of its errors would widen its pairs for 15 s at every validator, as a fast clock does in KE21. The same two late vendors without timestamps would still give a wrong price (KE11).

@@ -1,8 +1,8 @@
 # KE7: a depeg multiplies a quote by the wrong rate
 
-- **State:** partly fixed. The last vendor of a rate is fixed, and the known seed of two frozen rates passes. Busy books that follow two frozen rates still outvote the right vendor. That was listed as an assumption, but the equal run has a wrong vendor too, so wide bounds would be right in both. The account below precedes [the sound price rules](../sound-price-rules.md).
+- **State:** partly fixed. Busy books that follow two frozen rates no longer outvote the right vendor, unless they hardly move because the asset falls with the stablecoin. [The complete rule](../look-alike-faults.md#busy-books-follow-two-frozen-rates-ke7) was built, and let one wrong vendor remove over half of the safe prices. The account below precedes [the sound price rules](../sound-price-rules.md).
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice`; expected failure: `TestKnownBusyBooksThatFollowTwoFrozenRatesOutvoteTheRightVendor` (`internal/feed`)
+- **Test:** `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice`, `TestBusyBooksThatFollowTwoFrozenRatesOutvoteNoVendor`; expected failure: `TestKnownAssetThatFallsWithItsFrozenRateKeepsItsPrice` (`internal/feed`)
 
 A converted move now needs a newer rate, a direct quote, or another pair that implies the rate (SO42). Refusing the direct quote of the last vendor failed: five exchanges then had no price during an outage of Kraken or Coinbase.
 

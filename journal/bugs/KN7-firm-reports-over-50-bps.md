@@ -15,3 +15,8 @@ The earlier error of 54 bps was not replayed.
 **Attempts.** None beyond the trace. Any pair can jump after its last observation, so bounds that allow for it would leave no polled pair firm. A stream shortens that time to its delay. The error of 95 bps with 4,000 polled books is SO303.
 
 The test has both runs. Their inputs are equal, and the calm one must be firm, so no rule of one validator can fix the other. Only bounds on every pair in every round would be right in both.
+
+**No fix is possible** (a model's proof, not reviewed). Take any run in which a member reports a finite upper bound U, and let d > 0 be the time that the vendors' news needs to reach any member.
+Build a second run that is equal until d/2 before the sample, when the true price jumps to 1.01 U. No member's input differs before its sample, so the report is the same, and misses by over 50 bps.
+The lower bound is symmetric. So every finite bound is wrong in some run without a fault, and only a report without bounds in every round is right in all. A margin just moves the size of the jump, and one of 50 bps leaves no firm price.
+Sampling later moves the window with it. In both runs, the report was right at the instant that its evidence age states.

@@ -47,6 +47,8 @@ type Status struct {
 	RetryAt                    time.Time
 	MessageCount, ConnectCount uint64
 	DropCounts                 map[Reason]uint64
+	// ServerClock is that of the last successful handshake.
+	ServerClock ServerClock
 }
 
 // Client keeps a set of symbols subscribed at one vendor. It is safe for concurrent use, and its
@@ -72,6 +74,7 @@ type Client struct {
 	// No shard dials before refusedUntil, for the reason in refusalMessage.
 	refusedUntil   time.Time
 	refusalMessage string
+	serverClock    ServerClock
 }
 
 // New validates config. Nothing is dialed before Run.
@@ -179,6 +182,7 @@ func (c *Client) Status() Status {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	status.ServerClock = c.serverClock
 	isOpen := map[*shard]bool{}
 	for open := range c.activeConnections {
 		isOpen[open.shard] = true

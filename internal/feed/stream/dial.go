@@ -47,6 +47,7 @@ func (s *shard) dial(ctx context.Context, symbols []string) (*connection, error)
 	if err != nil {
 		return nil, s.client.recordDialError(response, err)
 	}
+	s.client.recordServerClock(response.Header)
 	if expected := s.client.protocol.greetingType; expected != "" {
 		stopClosing := context.AfterFunc(dialContext, func() { _ = socket.Close() })
 		greeting, _, err := socket.readMessage(s.client.config.MaxMessageBytes)
@@ -57,6 +58,12 @@ func (s *shard) dial(ctx context.Context, symbols []string) (*connection, error)
 	}
 	c.open(ctx, socket)
 	return c, nil
+}
+
+func (c *Client) recordServerClock(header http.Header) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.serverClock = ParseServerClock(header)
 }
 
 // getRefusal returns the last refused handshake of any shard with the rest of its delay, or nil if that has passed.
