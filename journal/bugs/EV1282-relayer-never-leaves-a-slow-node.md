@@ -8,5 +8,6 @@
 
 **Cause.** A step has about 10 sequential requests, and no reason to leave a node depended on their duration.
 
-**Fix.** The relayer leaves a node after a step whose request for the latest block has taken over a second. It completes that step, because every node may be as slow.
+**Fix.** The relayer leaves a node whose latest block has taken over a second to arrive. It ends the step there, unless the previous step has left a node too, because the others may be worse.
+Always completing that step still took 94 s in the tester's script.
 The whole step's duration is no measure, since it includes the oracle's endpoints. A node that answers only that request quickly is still not left.

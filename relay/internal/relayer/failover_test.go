@@ -81,14 +81,17 @@ func TestRelayerLeavesASlowNode(t *testing.T) {
 		}
 		forward(writer)
 	})))
-	r := f.newRelayer(useNodes(proxy, f.node))
-	f.publishRound(time.Second, "100")
-	r.step()
-	f.mineBlock()
-	require.EqualValues(t, 1, f.readNonce(r), "a slow node still completes its step, because the others may be as slow")
-
-	fault.Store(new(rpcFault(func(http.ResponseWriter, string, func(http.ResponseWriter)) { panic(http.ErrAbortHandler) })))
-	round := f.publishRound(5*time.Second, "90")
+	other, otherFault := f.startProxy()
+	r := f.newRelayer(useNodes(proxy, other))
+	round := f.publishRound(time.Second, "100")
+	require.ErrorContains(t, r.Step(t.Context()), "its latest block took over 1s")
 	require.Equal(t, []string{"update"}, r.settle())
+	f.requireRelayed(round)
+
+	otherFault.Store(new(rpcFault(func(http.ResponseWriter, string, func(http.ResponseWriter)) { panic(http.ErrAbortHandler) })))
+	round = f.publishRound(5*time.Second, "90")
+	require.Error(t, r.Step(t.Context()))
+	r.step() // Only the slow node is left.
+	f.mineBlock()
 	f.requireRelayed(round)
 }

@@ -67,6 +67,8 @@ type Relayer struct {
 	metrics *metrics
 
 	nodeIndex int
+	// isRotating is set if the previous step has left its node. A slow node then completes its step, because the others may be worse.
+	isRotating bool
 	// headNumber is that of the previous step, or nil.
 	headNumber *big.Int
 	// dueSince has the causes of the actions that are due.
@@ -116,12 +118,16 @@ func (r *Relayer) Step(ctx context.Context) error {
 	var isSuspect bool
 	head, err := r.fetchHead(ctx, node)
 	isSlow := r.Oracle.Now().Sub(now) > maxHeadLatency
+	if err == nil && isSlow && len(r.Nodes) > 1 && !r.isRotating {
+		err = fmt.Errorf("its latest block took over %s", maxHeadLatency)
+	}
 	if err == nil {
 		isSuspect, err = r.relayAtHead(ctx, node, head)
 	}
 	_, isOracleError := errors.AsType[oracleError](err)
 	// A node can also fail silently: it is slow, falls behind, or does not pass transactions on.
-	if err != nil && !isOracleError || isSuspect || isSlow || now.Sub(time.Unix(int64(head.Time), 0)) > maxHeadAge {
+	r.isRotating = err != nil && !isOracleError || isSuspect || isSlow || now.Sub(time.Unix(int64(head.Time), 0)) > maxHeadAge
+	if r.isRotating {
 		r.nodeIndex = (r.nodeIndex + 1) % len(r.Nodes)
 	}
 	switch {
