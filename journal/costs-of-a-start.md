@@ -80,4 +80,4 @@ A later trace confirmed that this is [KP16](bugs/KP16-clock-spread-skips-rounds.
 and the one honest slow clock is less than the third that proves a lag, so they abstain until the chain has caught up. That leaves 64 rounds without a price.
 
 At 544e3800, after the fixes of CO1021, CO1022 and CO1100, none of 2,350 seeds from 99300000 with 5 members failed: 150 at 250 ms, 400 at 500 ms, 600 at 1 s, 400 at 3 s and 800 at 30 s.
-Before them, 3 of 600 from 88100000 failed at 250 ms, and none of 600 each at 500 ms and 1 s. Seed 88100460 now passes. Seed 88100371 still has a backlog in epochs of one round, and 88100254 one beside twins. They resemble CO312 and KP15, and are only partly traced.
+Before them, 3 of 600 from 88100000 failed at 250 ms, and none of 600 each at 500 ms and 1 s. Seed 88100460 now passes. Seed 88100371 still has a backlog in epochs of one round, and 88100254 one beside twins. [A later trace](bugs/CO1240-failing-views-exceed-the-frame-rate.md) showed that the first is CO312, and the second was a new bug.

@@ -88,12 +88,13 @@ var defaultLimits = limits{
 	proofBurst:              3,
 }
 
-// A member's rates grow by these amounts per round. An honest one sends about 12 frames of its own, and a
-// reveal of up to 115 KiB. The amounts for forwarded messages, times the square root of the mesh size, are lower bounds.
+// A member's rates grow by these amounts per round. An honest one sends about 12 frames of its own, over three times
+// as many if both heights take several views, and a reveal of up to 115 KiB.
+// The amounts for forwarded messages, times the square root of the mesh size, are lower bounds.
 const (
 	forwardedFramesPerRound = 8
 	forwardedBytesPerRound  = 64 << 10
-	framesPerRound          = 24
+	framesPerRound          = 36
 	bytesPerRound           = 128 << 10
 )
 

@@ -1,6 +1,6 @@
 # CO312: waits before each epoch boundary add up
 
-- **State:** partly fixed. In an epoch of fewer than two windows (10 s), the last sample is still late if reveals take over half of the epoch.
+- **State:** partly fixed. In an epoch of fewer than two windows (10 s), the last sample is still late if reveals take over half of the epoch. In an epoch of one round of 250 ms, a backlog can [skip rounds](CO1240-failing-views-exceed-the-frame-rate.md#seed-88100371).
 - **Found by:** a review of overlapping rounds (a model)
 - **Test:** `TestEpochBoundariesDelayNoSample`, `TestWaitsForCommitsBuildNoBacklogInShortEpochs`, `TestApprovalAtTheEndOfAnEpochHandsOverInTheNext` and the expected failure `TestKnownBoundariesOfShortEpochsDelaySamples` (`internal/protocol/scenarios/pacing`), `TestHandoverIsAwaitedExactlyAfterReportsThatMayApprove` (`internal/protocol/signing`)
 

@@ -141,3 +141,10 @@ func TestKnownSlowDisksQueueRounds(t *testing.T) {
 	knownbug.ExpectAtMost(t, "CO316", "the price age", maxAge, 9*time.Second)
 	knownbug.ExpectFailure(t, "CO316", scenarios.CheckDuration("the price age", maxAge, config.Deadline))
 }
+
+// In this seed, a member with two processes makes most heights take several views, and a crash has left a backlog.
+func TestFailingViewsStayWithinTheFrameRateOfAShortPeriod(t *testing.T) {
+	t.Parallel()
+	config := sim.GenerateWithPeriod(88100254, 5, 250*time.Millisecond)
+	require.Zero(t, scenarios.RunAttack(t, &config).Events["connection closed at a limit"])
+}
