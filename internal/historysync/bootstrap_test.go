@@ -40,3 +40,36 @@ func TestEmptyStoreStartsAfterACheckpointThatEverySourceHasPruned(t *testing.T) 
 		require.False(t, d.NeedsBootstrap())
 	})
 }
+
+// The store ends at round 2, and the checkpoint is round 30, after two handovers. The first committee has signed every forged round.
+func TestStorePassesItsCheckpointOnlyIfTheSourceLacksThatRound(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(3)
+	addTerms(network, 40)
+	checkpoint := trust.NewGenesisCheckpoint(network.Genesis)
+	checkpoint.Header = network.Rounds[30].Header
+	for number := uint64(1); number < 30; number++ {
+		if header := &network.Rounds[number].Header; header.IsHandover() {
+			checkpoint.Terms = append(checkpoint.Terms, trust.Term{FirstRound: number + 1, CommitteeHash: header.NextCommitteeHash})
+		}
+	}
+	require.Len(t, checkpoint.Terms, 3)
+	for name, test := range map[string]struct {
+		served                    *apitest.Network
+		firstRound, expectedRound uint64
+		expectedErr               error
+	}{
+		"the source has it":   {network, 28, 30, nil},
+		"the source lacks it": {network, 35, 40, nil},
+		"retired keys":        {newNetwork(40), 35, 2, trust.ErrUnverifiable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startNode(t, test.served, test.firstRound)
+			node.Backfill(t)
+			d := newDestination(t, network, startNode(t, newNetwork(2), 0))
+			d.root.Checkpoint = checkpoint
+			require.ErrorIs(t, d.JumpOverGap(t.Context(), newHTTPSource(t, node.URL), 40), test.expectedErr)
+			require.Equal(t, test.expectedRound, d.store.LatestHeader().Round)
+		})
+	}
+}

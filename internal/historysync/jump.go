@@ -34,11 +34,17 @@ func (s *Syncer) jumpTo(ctx context.Context, source HTTPSource, number uint64, i
 	if isOverGap {
 		targets = verification.NewFallbackRange(tip.Height, s.root.Checkpoint.Header.Height)
 	}
+	cappedNumber := number
 	if trusted := &s.root.Checkpoint.Header; trusted.Round > tip.Round {
-		// The checkpoint's round is compared before any later one is stored.
-		number = min(number, trusted.Round)
+		// The checkpoint's round is compared before any later one is stored, unless source lacks it.
+		cappedNumber = min(number, trusted.Round)
 	}
-	target, err := fetchRound(ctx, source, Position{Round: number})
+	target, err := fetchRound(ctx, source, Position{Round: cappedNumber})
+	if isOverGap && cappedNumber < number && IsAbsent(err) {
+		// StoreJump accepts only the checkpoint's handovers, so its committee or a successor has certified the target.
+		targets = verification.NewFallbackRange(tip.Height, 0)
+		target, err = fetchRound(ctx, source, Position{Round: number})
+	}
 	if err != nil || !targets.Contains(target) {
 		return err
 	}

@@ -300,6 +300,19 @@ func TestNeededMemberContinuesAfterRoundsThatNoMemberHas(t *testing.T) {
 	}
 }
 
+// Member 2 has rounds 1 to 5 and a checkpoint of round 10. Members 0 and 1 have only the newest three.
+func TestNeededMemberPassesACheckpointThatNoMemberHas(t *testing.T) {
+	t.Parallel()
+	builder := chaintest.NewBuilder(4, 3, time.Now().UnixMilli()-100_000)
+	rounds := builder.ExtendWithoutTranscripts(30)
+	lagging, recent := newStoredMember(t, builder, 2, rounds[:5]), rounds[len(rounds)-3:]
+	lagging.setCheckpoint(&rounds[9].Header)
+	members := []*fixture{newStoredMember(t, builder, 0, recent), newStoredMember(t, builder, 1, recent), lagging}
+	runMembers(t, members, members...)
+	lagging.waitForNewRound(3)
+	require.True(t, lagging.hasRound(rounds[4]))
+}
+
 // A crash between the truncation and the jump to the base leaves member 2 below its dropped checkpoint, or without a round.
 func TestNeededValidatorContinuesAfterACrashBeforeTheJumpToTheBase(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/timer"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -156,4 +158,37 @@ func TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour(t *testing.T) {
 	require.False(t, fetchRounds(2), "within resetInterval")
 	m.Clock.Now += resetInterval
 	require.True(t, fetchRounds(2))
+}
+
+func TestFallbackPassesTheCheckpointOnlyAfterThePeerHasLackedItsRound(t *testing.T) {
+	const tipHeight = 4
+	for name, test := range map[string]struct {
+		checkpointHeight uint64
+		expected         []uint64
+	}{
+		"a later round":  {20, []uint64{20, math.MaxUint64}},
+		"the next round": {tipHeight + 2, []uint64{0, math.MaxUint64}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			builder := chaintest.NewBuilder(4, 1, 1000)
+			builder.ExtendWithoutTranscripts(tipHeight / 2)
+			m, client := newMembers(builder.Tip.Committee), NewClient(chain.MemberKey{}, func() uint64 { return 0 })
+			client.FallbackRange = verification.NewFallbackRange(tipHeight, test.checkpointHeight)
+			client.UncappedRange = verification.NewFallbackRange(tipHeight, 0)
+			var maxHeights []uint64
+			var requestTimes []time.Duration
+			for ; len(maxHeights) < 2 && m.Clock.Now < time.Minute; m.Clock.Now += m.Timing.Unit {
+				m.Peers[1].Height, m.Claims.MaxHeight = 101, 101
+				client.Advance(m, tipHeight+2, 0, func() bool { return false })
+				for _, envelope := range m.TakeMessages() {
+					if request := envelope.Message.GetSyncRequest(); request.GetIsFallback() {
+						maxHeights, requestTimes = append(maxHeights, request.GetMaxJumpHeight()), append(requestTimes, m.Clock.Now)
+					}
+					client.Receive(m, m.Peers[1], new(wire.SyncResponse), verification.Chain{Tip: builder.Tip})
+				}
+			}
+			require.Equal(t, test.expected, maxHeights)
+			require.GreaterOrEqual(t, requestTimes[1]-requestTimes[0], requestLifetime)
+		})
+	}
 }

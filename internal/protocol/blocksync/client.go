@@ -40,7 +40,8 @@ func GetMinJumpRounds(pairCount int) uint64 {
 type Client struct {
 	// JumpRange holds the rounds that the replica accepts as a jump from its tip.
 	// FallbackRange replaces it if members of quorum weight lack the next round.
-	JumpRange, FallbackRange verification.JumpRange
+	// Both end at the checkpoint. UncappedRange is FallbackRange without that limit, for a peer that lacks the checkpoint's round too.
+	JumpRange, FallbackRange, UncappedRange verification.JumpRange
 
 	// tip and tipIncarnation are those of the last ObserveTip. lacksRestart holds the peers that cannot prove the restart after them.
 	tip            *chain.Header
@@ -93,6 +94,8 @@ type source struct {
 	// succession is what a fallback request continues. lacksSuccessor means that the peer had nothing after it.
 	succession     verification.Succession
 	lacksSuccessor bool
+	// isUncapped means that the peer has answered a fallback request for height without a round, so UncappedRange applies.
+	isUncapped bool
 	// namesTip means that the request has a tip_hash.
 	namesTip bool
 	// isJumpRefused means that the answer was a valid jump, which isJumpAllowed has refused.
@@ -231,6 +234,9 @@ func (c *Client) sendRequest(m *peers.Members, p *peers.Peer, height uint64, kin
 	}
 	now, isFallback := m.Clock.Now, c.hasReportedLack(p, height)
 	s := &source{height: height, requestedAt: now, isOpen: true, kind: kind, allowedAt: now + requestLifetime, lacksRound: isFallback}
+	if previous := c.sources[p]; previous != nil {
+		s.isUncapped = previous.isUncapped && previous.height == height
+	}
 	committeeHash := m.Committee.Hash()
 	if count := len(c.succession.Committees); isFallback && count > 0 && (c.sources[p] == nil || !c.sources[p].lacksSuccessor) {
 		s.succession, committeeHash = c.succession, c.succession.Committees[count-1].Hash()
@@ -242,7 +248,7 @@ func (c *Client) sendRequest(m *peers.Members, p *peers.Peer, height uint64, kin
 	request := &wire.SyncRequest{IsProbe: isProbe, WithTranscripts: !isProbe && p.Height <= height+transcriptHeights}
 	targets := c.JumpRange
 	if isFallback {
-		request.IsFallback, targets = true, c.FallbackRange
+		request.IsFallback, targets = true, c.getFallbackRange(s)
 	}
 	if isFallback && c.lacksRestart[p] {
 		tipHash := c.tip.Hash()
@@ -264,7 +270,8 @@ func (c *Client) Receive(m *peers.Members, p *peers.Peer, response *wire.SyncRes
 	s.isOpen = false
 
 	if s.lacksRound {
-		known.JumpRange, known.AcceptsUnprovenJump, known.Succession = c.FallbackRange, true, s.succession.TrimToTip(known.Tip.Header)
+		known.JumpRange, known.AcceptsUnprovenJump = c.getFallbackRange(s), true
+		known.Succession = s.succession.TrimToTip(known.Tip.Header)
 	}
 	if len(response.GetRounds())+len(response.GetHeaders()) == 0 && c.observeLack(s) {
 		return verification.Result{}

@@ -15,12 +15,21 @@ func (c *Client) hasReportedLack(p *peers.Peer, height uint64) bool {
 }
 
 // observeLack takes in an answer without a round, and reports whether another kind of request follows at once.
+// An uncapped request follows only after requestLifetime, in which other peers can supply the checkpoint's round.
 func (c *Client) observeLack(s *source) bool {
+	s.isUncapped = s.isUncapped || s.lacksRound && len(s.succession.Handovers) == 0
 	hasNextRequest := s.height == c.height && c.FallbackRange.MaxHeight != 0 && (!s.lacksRound || len(s.succession.Handovers) > 0)
 	if hasNextRequest {
 		s.lacksSuccessor, s.lacksRound, s.allowedAt = s.lacksRound, true, 0
 	}
 	return hasNextRequest
+}
+
+func (c *Client) getFallbackRange(s *source) verification.JumpRange {
+	if s.isUncapped {
+		return c.UncappedRange
+	}
+	return c.FallbackRange
 }
 
 // ObserveTip must follow each move of the tip.

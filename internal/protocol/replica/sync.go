@@ -76,7 +76,7 @@ func (r *Replica) hasResponsiveQuorum() bool {
 
 func (r *Replica) updateJumpRanges() {
 	r.syncClient.ObserveTip(&r.tip)
-	r.syncClient.JumpRange, r.syncClient.FallbackRange = r.getJumpRanges()
+	r.syncClient.JumpRange, r.syncClient.FallbackRange, r.syncClient.UncappedRange = r.getJumpRanges()
 	r.syncClient.SetJumpPolicy(r.chooseJumpPolicy())
 }
 
@@ -93,14 +93,14 @@ func (r *Replica) chooseJumpPolicy() blocksync.JumpPolicy {
 }
 
 // getJumpRanges returns empty ranges unless the History has a history tree, which a gap needs, and the tip is its newest round.
-func (r *Replica) getJumpRanges() (ordinary, fallback verification.JumpRange) {
+func (r *Replica) getJumpRanges() (ordinary, fallback, uncapped verification.JumpRange) {
 	if _, isProver := r.config.History.(blocksync.Prover); !isProver || r.storedHeight != r.tip.Header.Height {
-		return ordinary, fallback
+		return ordinary, fallback, uncapped
 	}
 	checkpointHeight := r.config.Checkpoint.GetHeight(&r.tip)
 	minJumpRounds := cmp.Or(r.config.MinJumpRounds, blocksync.GetMinJumpRounds(len(r.tip.Committee.Pairs)))
 	return verification.NewJumpRange(r.storedHeight, checkpointHeight, minJumpRounds),
-		verification.NewFallbackRange(r.storedHeight, checkpointHeight)
+		verification.NewFallbackRange(r.storedHeight, checkpointHeight), verification.NewFallbackRange(r.storedHeight, 0)
 }
 
 func (r *Replica) getKnownChain() verification.Chain {
