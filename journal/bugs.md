@@ -14,7 +14,7 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [CO120](bugs/CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/protocol/scenarios/inclusion`) |
 | [CO300](overlap.md) | One Byzantine member of 5% slows a LAN | open. Each wait for a withheld entry lasts one unit, which has a floor of 220 ms. | expected failure: `TestKnownWithheldRevealSlowsALAN` (`internal/protocol/scenarios/inclusion`) |
 | [CO312](bugs/CO312-waits-before-an-epoch-boundary.md) | Waits before each epoch boundary add up | partly fixed. In an epoch of fewer than two windows (10 s), the last sample is still late if reveals take over half of the epoch. | `TestEpochBoundariesDelayNoSample`, `TestWaitsForCommitsBuildNoBacklogInShortEpochs`, and the expected failure `TestKnownBoundariesOfShortEpochsDelaySamples` (`internal/protocol/scenarios/pacing`) |
-| [CO313](catch-up-without-rounds.md#what-remains) | A lagging node stays behind | partly fixed. Validators and gateways continue after any rounds and restarts that every honest disk has lost. By reading, two cases remain, which need a further restart or a crash during the jump. Neither has been reproduced, so they have no expected failure. | `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`), `TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost` (`internal/gateway`) |
+| [CO313](catch-up-without-rounds.md#what-remains) | A lagging node stays behind | partly fixed. Validators and gateways continue after any rounds and restarts that every honest disk has lost. By reading, three cases remain, which need a further restart, a crash during the jump, or a pruned checkpoint. None has been reproduced, so they have no expected failure. | `TestNeededMemberLeavesABranchWhoseRestartNoPeerHas` (`internal/node`), `TestGatewayLeavesABranchWhoseRestartEveryUpstreamHasLost` (`internal/gateway`) |
 | [CO314](pacing-clock.md) | Late rounds at short periods | open. About one random seed in 1,500 with 5 members fails at 1 s or 500 ms: by KP15, by backlogs after a recovery, or by a fence that [outlasts a stall by a window](costs-of-a-start.md#the-untraced-seed-of-co314). | expected failure: `TestKnownUnprovenSlowClockUnpricesTheRoundsOfABacklog` (`internal/protocol/scenarios/pacing`), where clocks 29 s apart beside a faulty member unprice 64 rounds (KP16) |
 | [CO316](cpu-per-round.md) | Rounds of 4,000 pairs back up on a saturated machine (also SC4) | partly fixed. With [packed reveals](reveals-on-disk.md), 120 validators of 4,000 pairs at 1 s keep up on one shared disk. A backlog still does not drain while an overload lasts. | `TestValidatorsThatStartTogetherSaveInDifferentRounds` (`internal/feed`), `TestPackedRevealsAreRestoredFromTheLogAndTheTranscript` (`internal/node`); expected failure: `TestKnownSlowDisksQueueRounds` (`internal/protocol/scenarios/load`) |
 | [CO1020](bugs/CO1020-skipping-ticks-split-later-slots.md) | After a stall, faulty members can amplify an old tick, and unprice a later round | open. A patch exists | expected failure: `TestKnownTicksThatSkipRoundsSplitALaterSlot` (`internal/protocol/scenarios/pacing`) |
@@ -111,6 +111,8 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
 | [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | fixed | `TestSlowClockHidesNoLagFromAVendorWithoutTimestamps`, `TestHandshakeOfAStreamShowsTheClockOfItsServer` (`internal/feed`) |
+| [CO1271](bugs/CO1271-store-below-a-pruned-checkpoint.md) | A node whose rounds ended before its checkpoint never caught up once no peer had that round | fixed | `TestNeededMemberPassesACheckpointThatNoMemberHas` (`internal/node`) |
+| [CO1240](bugs/CO1240-failing-views-exceed-the-frame-rate.md) | Honest members exceeded the frame rate at 250 ms, and closed their connections | fixed | `TestFailingViewsStayWithinTheFrameRateOfAShortPeriod` (`internal/protocol/scenarios/load`) |
 | [CO1270](bugs/CO1270-lagging-upstream-counts-as-failed.md) | A gateway reported healthy upstreams as unavailable | fixed | `TestUpstreamThatLacksTheRoundOfATranscriptHasNotFailed` (`internal/gateway`) |
 | [CO1171](bugs/CO1171-logged-round-has-no-reveals.md) | A round from the signers' logs had its reveals on no running node | fixed | `TestNextActiveNodeGetsTheRevealsOfTheLoggedRound` (`internal/node`) |
 | [CO1173](bugs/CO1173-launch-with-standbys-hangs.md) | A launch hung if every session went to a member's second node | fixed | `TestPeerThatKnowsOnlyTheAddressOfAStandbyFindsItsActiveNode` (`internal/node`) |

@@ -50,3 +50,10 @@ These are listed as CO313. All need lost disks beyond the budget, or a short ret
 - A gateway [now jumps across a restart too](bugs/CO313c-gateway-stays-on-a-dropped-branch.md), even if it [keeps no stored round](bugs/CO313d-gateway-keeps-no-stored-round.md).
 - By reading: if a further restart drops the very round to which a validator has jumped across an incarnation, its hidden older rounds become orphans.
 - By reading: a crash between a truncation of all stored rounds and the jump leaves an empty store, which needs a checkpoint on a network that is over 14 days old.
+- By reading: a gateway whose rounds end below [a checkpoint that its upstreams lack](bugs/CO1271-store-below-a-pruned-checkpoint.md) waits if a restart lies in between, and no upstream has the hashes.
+
+None of these deletes a round or serves a wrong value. Orphans keep their transcripts, and leave the list once the node has them in its chain again.
+
+**A failed attempt.** [A variant](variants/truncate-to-an-unlinked-round.patch) truncates to the newest hidden round instead of to an empty store, which would cover the two cases of validators.
+The store trusts its newest round, and links the others from there. So after a crash before the jump, it served all five hidden rounds of the test, of which the first restart had dropped two.
+That is a wrong answer in place of a missing one. A safe fix needs the truncation and the jump as one atomic write of the store, which was not built.

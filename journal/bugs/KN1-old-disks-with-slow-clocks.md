@@ -1,6 +1,6 @@
 # KN1: a quorum that starts from old disks with slow clocks signs a round again
 
-- **State:** partly fixed. The rest has the proof below, which nobody else has checked yet
+- **State:** partly fixed. The rest has the proof below, which a second model has checked by reading
 - **Found by:** the journal of the restarts, as a stated assumption; a review (a model) showed that a fix is left
 - **Test:** `TestGatewayKeepsOldDisksWithSlowClocksFromSigningARoundAgain`, `TestNonMemberKeepsOldDisksWithSlowClocksFromSigningARoundAgain` (`internal/protocol/replica`),
   and the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`)
