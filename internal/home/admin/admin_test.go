@@ -175,6 +175,10 @@ func TestStatusFollowsAChangeToItsActivation(t *testing.T) {
 	require.ErrorContains(t, err, "is activated")
 }
 
+func TestReplicaWithoutDocumentsReportsNoMissingMember(t *testing.T) {
+	require.Nil(t, measureReadiness(newFixture(t).newDocument(3, nil), replica.ApprovalStatus{}))
+}
+
 func TestApproveRejectsDocumentsThatMustNotActivate(t *testing.T) {
 	f := newFixture(t)
 	for expected, edit := range map[string]func(*chain.CommitteeDocument){

@@ -163,13 +163,20 @@ func (s *Server) waitForStatuses(ctx context.Context, document *chain.Committee)
 	defer cancel()
 	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, firstStatusPollInterval) {
 		status, err := s.options.GetReplicaStatus(ctx)
-		if err != nil || len(measureReadiness(document, status.Approvals).MissingMembers) == 0 {
+		if err != nil {
+			return
+		}
+		if readiness := measureReadiness(document, status.Approvals); readiness == nil || len(readiness.MissingMembers) == 0 {
 			return
 		}
 	}
 }
 
+// measureReadiness returns nil while the replica has no document, as when a listing is withheld until the end of the epoch.
 func measureReadiness(document *chain.Committee, status replica.ApprovalStatus) *Readiness {
+	if status.IsFollowing == nil {
+		return nil
+	}
 	readiness := &Readiness{QuorumWeight: document.QuorumWeight(), MissingMembers: []string{}}
 	for _, member := range document.Members {
 		if status.IsFollowing[member.PublicKey] {
