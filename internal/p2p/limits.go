@@ -88,20 +88,28 @@ var defaultLimits = limits{
 	proofBurst:              3,
 }
 
-// A member's rates grow by these amounts per round. An honest one sends about 12 frames of its own, over three times
-// as many if both heights take several views, and a reveal of up to 115 KiB.
-// The amounts for forwarded messages, times the square root of the mesh size, are lower bounds.
+// A member's rates grow by these amounts per round. An honest one sends about 12 frames of its own, and a
+// reveal of up to 115 KiB. The amounts for forwarded messages, times the square root of the mesh size, are lower bounds.
 const (
 	forwardedFramesPerRound = 8
 	forwardedBytesPerRound  = 64 << 10
-	framesPerRound          = 36
+	framesPerRound          = 24
 	bytesPerRound           = 128 << 10
+)
+
+// Below minSteadyPeriod, failing views can queue rounds, and an honest member then sends backlogFramesPerRound more.
+const (
+	minSteadyPeriod       = 500 * time.Millisecond
+	backlogFramesPerRound = 12
 )
 
 func newLimits(period time.Duration) limits {
 	scaled := defaultLimits
 	scaled.idleTimeout += period
 	scaled.member.frameRate += rate.Limit(framesPerRound / period.Seconds())
+	if period < minSteadyPeriod {
+		scaled.member.frameRate += rate.Limit(backlogFramesPerRound / period.Seconds())
+	}
 	scaled.member.readRate += rate.Limit(bytesPerRound / period.Seconds())
 	scaled.member.forwardedFrameRate = rate.Limit(forwardedFramesPerRound / period.Seconds())
 	scaled.member.forwardedReadRate = rate.Limit(forwardedBytesPerRound / period.Seconds())

@@ -255,7 +255,7 @@ func TestFloodIntervalRestartsAfterAGap(t *testing.T) {
 }
 
 func TestMemberRatesScaleWithThePeriod(t *testing.T) {
-	assert.InDelta(t, 49.2, GetReadLimits(30*time.Second, 4, true).FrameRate, 0.01)
+	assert.InDelta(t, 48.8, GetReadLimits(30*time.Second, 4, true).FrameRate, 0.01)
 	assert.InDelta(t, 408, float64(newLimits(100*time.Millisecond).member.frameRate), 0.01)
 }
 

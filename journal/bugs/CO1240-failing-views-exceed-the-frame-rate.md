@@ -10,16 +10,19 @@ The members closed 33 connections as floods, about every 3 s on each affected li
 **Cause.** A member could send 48 frames a second and 24 per round, which is 144 a second. Beside the second process, most heights take several views, and the rounds of a backlog follow each other faster than the period.
 Once the limit delays votes, more views fail, and those add frames. So the backlog did not drain.
 
-**Fix.** A member may send 36 frames per round. These are 400 seeds from 88100000, with 5 members at 250 ms:
+**Fix.** Below a period of 500 ms, a member may send 36 frames per round. These are 400 seeds from 88100000, with 5 members at 250 ms:
 
 | Frames per round | Seeds that close a connection of an unmodified replica | Failed seeds |
 |--:|--:|---|
 | 24 | 3, with 44 closes | 88100254, 88100371 |
 | 36 | 0 | 88100371 |
 
-The seed also passes with 1.25 times the old rate, and without the second process. No rate is a proof: the views of a height have no bound. With 36, the limit of 120 members at 1 s stays as it was, because forwarding sets it.
+The seed also passes with 1.25 times the old rate, and without the second process. No rate is a proof: the views of a height have no bound.
 
-**Cost.** A faulty member of a small committee can send 84 frames a second instead of 72 at a period of 1 s, and 192 instead of 144 at 250 ms. At 30 s, it is 49.2 instead of 48.8.
+The first version applied to every period. `TestKnownFaultyMemberDelaysARestart` then failed at 1 s: the first round after a power loss had no price, so longer periods keep their limit.
+That defect is older, and listed as KP4 and KN20. In that test's scenario, 5 of 40 seeds show it with either limit, but not the same five.
+
+**Cost.** A faulty member of a small committee can send 192 frames a second instead of 144 at 250 ms.
 
 ## Seed 88100371
 
