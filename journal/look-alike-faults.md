@@ -56,7 +56,7 @@ It first used the last order. The real programs showed that this order can arriv
 Only `B` is right for any number of replicas, and it lets one wrong vendor remove every firm price for good. Its missed liquidations rose from 383 to 1,970. `A` only postpones the wrong price by 4 minutes.
 
 `C` remembers each quote's first book. If that returns after the last 8 books have displaced it, the quote outvotes no initial contradiction for 10 minutes. Replicas that answered in turn were never detected before.
-The frozen price is now firm only from the ninth book to the end of the first cycle. `C` changed no result in the healthy market, the crash, the depeg, the outliers, the noise or the frozen hour.
+The frozen price is now firm only from the ninth book to the end of the first cycle, and for one cycle after each restart, since `quotes.bin` keeps format 4. `C` changed no result in the healthy market, the crash, the depeg, the outliers, the noise or the frozen hour.
 
 ## On the real programs
 
