@@ -153,6 +153,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [HI1193](bugs/HI1193-fresh-before-the-rounds-of-a-current-third.md) | A validator on an old snapshot served an old round as fresh while it fetched the later ones | fixed | `TestCurrentThirdEndsTheDiscoveryOnlyOnceItsRoundsAreStored` (`internal/protocol/replica`) |
 | [OP1291](bugs/OP1291-backup-copies-temporary-files.md) | The documented backup of the history failed while a member proposed a change | fixed | None. It was a race in a command of the manual |
 | [OP1292](bugs/OP1292-withheld-file-shows-no-connections.md) | After the approval of a listing's file, the status called every member disconnected | fixed | `TestReplicaWithoutDocumentsReportsNoMissingMember` (`internal/home/admin`) |
+| [CO1260](bugs/CO1260-repaired-members-stay-excluded.md) | Repaired members stayed excluded, so a later attack halted the chain | fixed | `TestRepairedMemberCountsAgainWhileViewsKeepFailing` (`internal/protocol/scenarios/voting`) |
 | [OP1191](bugs/OP1191-doctor-ignores-damaged-decisions.md) | `doctor` passed a home whose damaged decisions prevent a start | fixed | `TestTruncatedDecisionsFailTheHome` (`internal/cli/doctor`) |
 | [OP1192](bugs/OP1192-command-of-another-release.md) | A committee command beside a validator of 0.3.0 said only "404 page not found" | fixed | `TestMissingRouteNamesTheOtherRelease` (`internal/home/admin`) |
 | [OP1140](bugs/OP1140-backup-forgets-a-revocation.md) | A restored backup approved a listing that the operator had revoked | fixed | `TestRevocationOfAListingOutlastsTheDecisionFile` (`internal/proposals`) |

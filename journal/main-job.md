@@ -88,3 +88,10 @@ The lab runs had the main job's market, freeze and clock skews, a period of 30 s
 
 The first lab run seemed to reproduce the 12%, but the later ones and the profiles did not. Removing the yields gained nothing, and `Sample` takes 1% of the time. Nothing was changed.
 These runs do not cover 120 members, the upgrade or the crash. The runtime's monitor thread, which no profile shows, took 12 to 17% of each validator's time on both commits.
+
+## After 175b229f
+
+At 175b229f, the job failed on a host that lost 10% to 53% of its processor time and also ran compilers. Validators waited up to 23 s for a core.
+All 14 rounds were published, with no wrong price, wrong bound or wrongful liquidation, but two rounds each lacked the estimate of one pair, which violates `inclusion`. The price age was 2,042 ms at the median, and 9,043 ms at p99.
+
+**Question.** Does the job pass on 32 cores that run nothing else? One such machine answers that.
