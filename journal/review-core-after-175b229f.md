@@ -1,6 +1,6 @@
 # Review of the core's fixes after 175b229f
 
-A model that wrote none of these changes read those from 175b229f to c63bb57d in `internal/`, except `internal/feed` and the relayer, and tried to break them on real processes.
+A model that wrote none of these changes read those from 175b229f to 93a22bcb in `internal/`, except `internal/feed` and the relayer, and tried to break them on real processes.
 Up to seven networks shared four cores of a host that lost about a third of its processor time, so this review measures no speed. It found no regression, and one older bug.
 
 ## Find
@@ -21,17 +21,18 @@ That happened in 3 of 3 runs, one of them at 175b229f, and not in the one run wi
 | HI1193, the end of the discovery | No old round was fresh in 12 starts. The bug showed in only 1 of 12, so that is weak evidence | Keep |
 | OP1191, `doctor` | It agreed with the node on an intact, a truncated, an empty and a missing `proposals.json` | Keep |
 | CO1240, the frame limit | A network at 250 ms ran under faults, without the trigger of the bug | Keep, with c63bb57d |
+| CO1260, exclusions end after 16 views | Seven members, two of them Byzantine, kept every round in 9 episodes of faults, and resumed within 7.3 s. That run lacked the trigger of the bug. By reading, a stall already cleared the same bitmap | Keep |
 | CO1241, CO1270, OP1192, OP1292 | Only read | Keep |
 
 Release b6434fc0 has no separate signer. Its killed validators started with the new build, and lost no log.
 
-Two runs had 26 episodes of kills, pauses and partitions, with 14 handovers. The one at 1 s had signers and standbys, and the one at 250 ms had lost and old disks.
+Two further runs had 26 episodes of kills, pauses and partitions, with 14 handovers. The one at 1 s had signers and standbys, and the one at 250 ms had lost and old disks.
 No round had two values, and no served round was lost. Rounds always resumed, at worst after 6.5 s. The three times above 5 s were not traced.
 
 ## Changed tests
 
 No changed test loses a check. The new and changed tests outside `internal/protocol` and the fault proxy passed 10 times under the race detector on the loaded cores, except the arithmetic of the frame limit.
-That one, and the new tests of `internal/protocol`, which use virtual time, passed 3 times without it.
+That one, and the new tests of `internal/protocol`, which use virtual time, passed at least 3 times without it.
 
 The fault proxy has the same seeds, timeouts and assertions, and still runs 8 cases at once on 8 cores. The README's longer timeout limits no assertion.
 
