@@ -110,6 +110,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
+| [CO1300](bugs/CO1300-gap-keeps-numbers-of-a-dropped-branch.md) | A gap kept the round numbers of a dropped branch | fixed | `TestGapFollowsTheReplacementOfTheRoundAfterIt` (`internal/store`) |
 | [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | fixed | `TestSlowClockHidesNoLagFromAVendorWithoutTimestamps`, `TestHandshakeOfAStreamShowsTheClockOfItsServer` (`internal/feed`) |
 | [CO1271](bugs/CO1271-store-below-a-pruned-checkpoint.md) | A node whose rounds ended before its checkpoint never caught up once no peer had that round | fixed | `TestNeededMemberPassesACheckpointThatNoMemberHas` (`internal/node`) |
 | [CO1240](bugs/CO1240-failing-views-exceed-the-frame-rate.md) | Honest members exceeded the frame rate at 250 ms, and closed their connections | fixed | `TestFailingViewsStayWithinTheFrameRateOfAShortPeriod` (`internal/protocol/scenarios/load`) |

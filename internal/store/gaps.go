@@ -236,6 +236,9 @@ func (s *Store) shrinkGaps(records []*record) {
 		if skipped.overlaps(filled) {
 			next.gaps = append(next.gaps, newGap(skipped.First, &records[0].round.Header))
 			skipped.First = filled.Last + 1
+		} else if skipped.Last+1 == filled.First {
+			// The record may replace one of a dropped branch, which has other round numbers.
+			skipped = newGap(skipped.First, &records[0].round.Header)
 		}
 		next.gaps = append(next.gaps, skipped)
 	}
@@ -261,6 +264,10 @@ func (s *Store) reconcileGaps(newestIndex uint64) (gaps []gap) {
 				gaps = append(gaps, before)
 			}
 			skipped.First = max(skipped.First, covered.Last+1)
+		}
+		// A repair may have replaced the round after the gap since the manifest was saved.
+		if current, isFound := s.findGapBefore(skipped.First, skipped.Last+1); isFound {
+			skipped = current
 		}
 		if !skipped.isEmpty() {
 			gaps = append(gaps, skipped)

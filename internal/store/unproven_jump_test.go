@@ -165,3 +165,31 @@ func TestCrashDuringAJumpWithoutProofLeavesOneOfTheTwoChains(t *testing.T) {
 		require.ElementsMatch(t, []uint64{2 * storedCount, 24}, slices.Collect(maps.Keys(imageCounts)))
 	}
 }
+
+// The store starts at round 5, which a restart on round 2 drops. The new chain has round 22 at that height.
+func TestGapFollowsTheReplacementOfTheRoundAfterIt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.buildRounds(6)
+	require.NoError(t, f.store.StartAt(f.rounds[4]))
+	require.NoError(t, f.store.Append(f.rounds[5]))
+	f.restartChain(2, 20)
+	f.buildRounds(10)
+	require.NoError(t, f.store.JumpWithoutProof(f.rounds[11]))
+	start, end := f.store.FindMissingHistory()
+	require.NoError(t, f.store.PutHistoryWindow(end, f.buildWindow(start, end)))
+	require.NoError(t, f.store.Backfill(f.rounds[4:11]))
+
+	requireLeadingGap := func() {
+		require.Equal(t, f.rounds[4].Header.Round, f.store.FirstRound())
+		_, err := f.store.RoundAtOrAfter(f.rounds[3].Header.Round)
+		require.ErrorIs(t, err, ErrBeforeCheckpoint)
+	}
+	requireLeadingGap()
+	// This copy precedes the next write of the manifest, as after a crash.
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(f.directory)))
+	f.closeStore()
+	f.store = openIdleStore(t, directory, f.options)
+	requireLeadingGap()
+}
