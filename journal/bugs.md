@@ -46,6 +46,7 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [SO213](bugs/SO213-flicker-of-both-sides.md) | a wide book whose sides both flicker unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerOfBothSidesUnpricesQuietBooks` (`internal/feed`) |
 | [SO272](bugs/SO272-return-after-a-step-unprices-quiet-books.md) | a wide book that returns after a step unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks` (`internal/feed`) |
 | [SO274](bugs/SO274-flicker-near-the-price-unprices-quiet-books.md) | a flicker near the price unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerNearThePriceUnpricesQuietBooks` (`internal/feed`) |
+| [SO1310](bugs/SO1310-quiet-rate-unprices-busy-books.md) | A quiet stablecoin book lets one wrong vendor remove firm prices | open. It is the cost of the fix of KE7, whose run has the same input. | The expected failure `TestKnownQuietRateLetsOneWrongVendorUnpriceBusyBooks` (`internal/feed`) |
 | [SO280](bugs/SO280-fewer-firm-reports.md) | Fewer reports are firm than under the vote | open. One validator has 83% firm reports instead of 87% with three healthy vendors, and 96.7% instead of 97.9% with five. | `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`), with expected failures |
 | [SO283](bugs/SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`); expected failure: `TestKnownOneMemberAgesRecentBounds` (`chain`) |
 | [SO303](interval-fusion.md) | Errors of 95 bps with 4,000 polled books | partly fixed. The deleted mode of `max_spread_bps` reproduced 78 bps, and 36 without it. The missing prices of that run are not traced. | `TestBidAndAskGiveTheMidpointWithinTheSpreadLimit` (`internal/feed`). No expected failure: the missing prices are not traced, and no input reproduces them |
@@ -56,11 +57,11 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | partly fixed. It remains at the first start after an upgrade from 0.3.0, and after several lost logs within 34 s | expected failure: `TestKnownSecondPowerLossWithALostLogNeedsTheOperator` (`internal/protocol/scenarios/recovery`); `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`) |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check shares bans and `min_interval` with the running feed, except at a currency vendor whose polls leave no gap. | `TestProbeSharesTheMinIntervalOfTheRunningFeed`, and the expected failure `TestKnownProbeWithItsOwnSymbolsExceedsMinIntervalAtAShortPeriod` (`internal/feed`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
-| [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. It remains if the asset falls with the stablecoin, so that the derived books hardly move. The complete rule was built, and failed. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`), `TestBusyBooksThatFollowTwoFrozenRatesOutvoteNoVendor` (`internal/feed`); expected failure: `TestKnownAssetThatFallsWithItsFrozenRateKeepsItsPrice` (`internal/feed`) |
+| [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. It remains if the asset falls with the stablecoin, so that the derived books hardly move, and after a later start without history. The complete rule was built, and failed. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`), `TestBusyBooksThatFollowTwoFrozenRatesOutvoteNoVendor` (`internal/feed`); expected failure: `TestKnownAssetThatFallsWithItsFrozenRateKeepsItsPrice` (`internal/feed`) |
 | [KE13](bugs/KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | partly fixed. It remains if every upstream lags and misreports the members' clock. The deleted wait of 30 s after each start closed that case. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`); expected failure: `TestKnownWipedGatewayTrustsAnUpstreamThatLagsAsMuchAsItsClock` (`internal/gateway`) |
 | [SO282](bugs/SO282-lying-third-widens-bounds.md) | A lying third beside a few abstentions leaves no usable bounds | open. A report that neither estimates nor objects needs a new signed format. Omitting the reach to a quorum's estimates beside a quorum of narrow bounds was not tried. | `TestFaultyThirdBesideAbstentionsEqualsAFrozenPriceOfMisledMembers` (`chain`); expected failure: `TestKnownFaultyThirdBesideAnAbstentionLeavesNoUsableBounds` (`chain`) |
 | [CL120](bugs/CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | partly fixed. The client waits for other endpoints for only 0.5% of the checkpoint's age, from 500 ms, so a slower honest endpoint comes too late. Without any honest endpoint, it is an assumption. | `TestStaleCheckpointHidesNoRetirement` (`client`), `TestRetiredKeysAtEveryEndpointMisleadOnlyUntilTheRootExpires` (`client`); expected failure: `TestKnownRetiredKeysForgeTheLatestPriceBesideASlowEndpoint` (`client`) |
-| [SO211](bugs/SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | partly fixed. Two vendors that are frozen behind 9 or more replicas each still set a firm price after a start without history, until their first cycle ends. The complete rule was built, and failed. | `TestManyFrozenReplicasSetNoPriceOnceTheFirstHasRepeated`, `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks`, and the expected failure `TestKnownManyFrozenReplicasEqualTwoActiveVendors` (`internal/feed`) |
+| [SO211](bugs/SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | partly fixed. Two vendors that are frozen behind 9 or more replicas each still set a firm price after a start without history. Three rules were built, and each let one wrong vendor remove too many prices. | `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks`, and the expected failure `TestKnownManyFrozenReplicasEqualTwoActiveVendors` (`internal/feed`) |
 | [CL312](review-history-proofs.md) | A gateway stores past rounds that retired keys have forged | partly fixed. It remains for committees that retired in format 1. The SDKs refuse those rounds, but a reader of plain JSON gets them. | `TestRetiredKeysCannotForgeAPastRoundOfACatchUp`, `TestForgedHandoverRaisesTheAlarmInsteadOfStallingACatchUp` (`internal/gateway`); expected failure: `TestKnownRetiredKeysOfFormat1ForgeAPastRoundOfACatchUp` (`internal/gateway`) |
 | [KE18](bugs/KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term, and forged rounds of it | partly fixed. In format 2, past rounds and bundles need a proof under unretired keys. In format 1, an offline audit accepts retired keys. | `TestRetiredKeysCannotForgeABundle` (`client`), `TestRetiredKeysCannotForgeHistoryOfTheirTerm` (`client`); expected failure: `TestKnownRetiredKeysForgeABundleOfFormat1` (`client`) |
 | [KE15](bugs/KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | partly fixed. In format 2, an endpoint without a proof of descent serves no price. In format 1, the SDKs can still miss a fork. | `TestOtherBranchServesNoPriceWithoutItsProof` (`client`); expected failure: `TestKnownOtherBranchOfFormat1ServesItsLatestRound` (`client`) |
@@ -111,6 +112,7 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
 | [CO1300](bugs/CO1300-gap-keeps-numbers-of-a-dropped-branch.md) | A gap kept the round numbers of a dropped branch | fixed | `TestGapFollowsTheReplacementOfTheRoundAfterIt` (`internal/store`) |
+| [SO1313](bugs/SO1313-noise-without-a-date-header.md) | A noisy stream without a `Date` header removed firm prices in a trend | fixed | `TestNoisyVendorWithoutADateHeaderLeavesBusyBooksPriced` (`internal/feed`) |
 | [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | fixed | `TestSlowClockHidesNoLagFromAVendorWithoutTimestamps`, `TestHandshakeOfAStreamShowsTheClockOfItsServer` (`internal/feed`) |
 | [CO1271](bugs/CO1271-store-below-a-pruned-checkpoint.md) | A node whose rounds ended before its checkpoint never caught up once no peer had that round | fixed | `TestNeededMemberPassesACheckpointThatNoMemberHas` (`internal/node`) |
 | [CO1240](bugs/CO1240-failing-views-exceed-the-frame-rate.md) | Honest members exceeded the frame rate at 250 ms, and closed their connections | fixed | `TestFailingViewsStayWithinTheFrameRateOfAShortPeriod` (`internal/protocol/scenarios/load`) |

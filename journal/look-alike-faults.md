@@ -5,7 +5,7 @@ That fix had been rejected on paper. It is now built for all three, and measured
 
 The tables have the firm / bounded (within 5%) shares of certified results in percent. 120 members with clocks up to 15 s off share three vendors, or five where stated.
 Each cell has 6,000 results (9,000 for a start) of the new seeds 997101 to 997103, and one rule by itself. "Real" means real update rates. No run had a wrong price or a wrongful liquidation.
-[`variants/look-alike-rules.patch`](variants/look-alike-rules.patch) has the measurement and every option, selected by the letters of `FEED_RULES`.
+[`variants/look-alike-rules.patch`](variants/look-alike-rules.patch) has the measurement and every option, selected by the letters of `FEED_RULES`. It applies to 88b84e6f, at which all figures were measured.
 
 ## A slow clock hides the lag of two streams (KE6)
 
@@ -23,6 +23,7 @@ That input separates the two runs, also if every member's clock is slow. The mem
 
 - No live vendor has been read (KN15), so it is not known which handshakes have the header. HTTP requires it only in responses to polls.
 - The rule applies only against a book that contradicts the quote now. It first also ended the exemption for wild outliers, which removed bounds in `TestOneFaultyVendorDoesNotMoveTheReport`.
+- It first also hid the recent reversals of a noisy vendor ([SO1313](bugs/SO1313-noise-without-a-date-header.md)). The table precedes that fix.
 - The header has whole seconds, so a lag of up to 2 s can remain hidden. So can the drift of the local clock since a handshake, which is at most 23 hours old.
   If a slow clock is slewed instead of stepped, its old error counts until the next handshake, at the cost of the last column or less.
 
@@ -43,10 +44,11 @@ in 560 safe prices, with a limit of 5. It also takes the bounded share of the fr
 
 The chosen rule requires that the quote has moved by a quarter of the factor since the rate's second last order, as a derived book does in a depeg. It misses an asset that falls together with the stablecoin.
 It first used the last order. The real programs showed that this order can arrive together with the move, which the virtual test had not covered.
+The table understates its worst case, which is [SO1310](bugs/SO1310-quiet-rate-unprices-busy-books.md). It also misses a depeg that precedes a start without history.
 
 ## Many frozen replicas (SO211)
 
-| Scenario | Before | No count of books for 4 minutes (`A`) | Without a time limit (`B`) | After a cycle (`C`, chosen) |
+| Scenario | Before | No count of books for 4 minutes (`A`) | Without a time limit (`B`) | After a cycle (`C`, reverted) |
 |---|---|---|---|---|
 | One vendor 3% wrong from the start, 15 minutes | 72.7 / 100 | 53.0 / 99.8 | 0 / 97.5 | 72.7 / 100 |
 | The same, real | 47.4 / 99.3 | 37.8 / 99.3 | 1.4 / 97.1 | 47.4 / 99.3 |
@@ -56,7 +58,10 @@ It first used the last order. The real programs showed that this order can arriv
 Only `B` is right for any number of replicas, and it lets one wrong vendor remove every firm price for good. Its missed liquidations rose from 383 to 1,970. `A` only postpones the wrong price by 4 minutes.
 
 `C` remembers each quote's first book. If that returns after the last 8 books have displaced it, the quote outvotes no initial contradiction for 10 minutes. Replicas that answered in turn were never detected before.
-The frozen price is now firm only from the ninth book to the end of the first cycle, and for one cycle after each restart, since `quotes.bin` keeps format 4. `C` changed no result in the healthy market, the crash, the depeg, the outliers, the noise or the frozen hour.
+The frozen price was then firm only from the ninth book to the end of the first cycle, and for one cycle after each restart, since `quotes.bin` keeps format 4. `C` changed no result in the healthy market, the crash, the depeg, the outliers, the noise or the frozen hour.
+
+**`C` was reverted.** The simulated sizes never repeat, which hid its cost. An independent tester (a model) ran it on the real programs. Healthy quotes without sizes return to their first tick all the time,
+so one wrong vendor left 0 of 20 rounds firm instead of 19 (SO1311). It also missed the likelier order, in which the market moves after the start (SO1312). A limit to books with sizes was not tried.
 
 ## On the real programs
 
@@ -67,4 +72,4 @@ The frozen price is now firm only from the ninth book to the end of the first cy
 | Two late streams beside a stream without `Date` | 8 | 0 |
 | Two late streams beside polls with `Date` | 7 | 0 |
 | Two frozen rates | 11 | 0 |
-| 12 replicas, after their first cycle | 11 | 0 |
+| 12 replicas, after their first cycle | 11 | 0 with the reverted `C` |

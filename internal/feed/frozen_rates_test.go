@@ -65,3 +65,14 @@ func TestKnownAssetThatFallsWithItsFrozenRateKeepsItsPrice(t *testing.T) {
 		requirePrice(t, 100, price)
 	})
 }
+
+// All vendors follow a rise of X by 1%, and one then turns 3% wrong in both pairs. The others have had no order for USDT since before both.
+func TestKnownQuietRateLetsOneWrongVendorUnpriceBusyBooks(t *testing.T) {
+	const quietAt, faultAt = 3 * time.Minute, ambiguousFaultAt + gapStep
+	synctest.Test(t, func(t *testing.T) {
+		getPrice := newConstantPath(99).stepTo(100, quietAt+10*time.Second)
+		right := newRateVendor(getPrice, newConstantPath(1), quietAt)
+		wrong := newRateVendor(getPrice.stepTo(103, faultAt), newConstantPath(1).stepTo(1.03, faultAt), time.Hour)
+		startScriptedTest(t, right, right, wrong).expectOnlyBounds("SO1310", ambiguousFaultAt+gapPeriod, 350)
+	})
+}

@@ -40,21 +40,3 @@ func TestSevenFrozenReplicasSetNoPriceAfterAStartWithoutHistory(t *testing.T) {
 		}
 	})
 }
-
-// SO211. The replicas of both frozen vendors answer in turn, so no book is among the last 8. The true price is 80.
-func TestManyFrozenReplicasSetNoPriceOnceTheFirstHasRepeated(t *testing.T) {
-	const replicaTime = 5500 * time.Millisecond
-	for _, replicaCount := range []time.Duration{9, 12, 40} {
-		synctest.Test(t, func(t *testing.T) {
-			frozen := newDirectVendor(func(elapsed time.Duration) bookMap {
-				index := elapsed / replicaTime % replicaCount
-				return bookMap{"X-USD": newStreamQuote(100+0.001*float64(index), index*replicaTime)}
-			})
-			s := startScriptedTest(t, frozen, frozen, newTrackingVendor(newConstantPath(80), getBusyOrderTime))
-			for elapsed := replicaCount * replicaTime; elapsed < 15*time.Minute; elapsed += gapPeriod {
-				requirePrice(t, 0, s.sampleUntil(elapsed))
-				requireBounds(t, s.feed, 80, 2700)
-			}
-		})
-	}
-}

@@ -102,3 +102,19 @@ func TestHandshakeOfAStreamShowsTheClockOfItsServer(t *testing.T) {
 		require.InDelta(t, 14.5, lead.Seconds(), 0.5)
 	})
 }
+
+// SO1313. The market rises by 30 bps every 30 s, and the third vendor has noise of 1 to 3%.
+func TestNoisyVendorWithoutADateHeaderLeavesBusyBooksPriced(t *testing.T) {
+	getPrice := func(elapsed time.Duration) float64 { return 100 + 0.3*float64((elapsed+25*time.Second)/gapPeriod) }
+	getNoisyPrice := func(elapsed time.Duration) float64 {
+		if elapsed < time.Minute {
+			return getPrice(elapsed)
+		}
+		return getPrice(elapsed) * (1.01 + 0.02*float64(elapsed/gapStep%2))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		timely := newLateStream(getPrice, 0, 0)
+		s := startScriptedTest(t, timely, timely, newTrackingVendor(getNoisyPrice, getBusyOrderTime))
+		requirePrice(t, getPrice(slowClockSampleAt), s.sampleUntil(slowClockSampleAt))
+	})
+}

@@ -1,6 +1,6 @@
 # KE7: a depeg multiplies a quote by the wrong rate
 
-- **State:** partly fixed. Busy books that follow two frozen rates no longer outvote the right vendor, unless they hardly move because the asset falls with the stablecoin. [The complete rule](../look-alike-faults.md#busy-books-follow-two-frozen-rates-ke7) was built, and let one wrong vendor remove over half of the safe prices. The account below precedes [the sound price rules](../sound-price-rules.md).
+- **State:** partly fixed. Busy books that follow two frozen rates no longer outvote the right vendor, unless they hardly move because the asset falls with the stablecoin, or the validator starts without history after the depeg. The fix costs [SO1310](SO1310-quiet-rate-unprices-busy-books.md). [The complete rule](../look-alike-faults.md#busy-books-follow-two-frozen-rates-ke7) was built, and let one wrong vendor remove over half of the safe prices. The account below precedes [the sound price rules](../sound-price-rules.md).
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice`, `TestBusyBooksThatFollowTwoFrozenRatesOutvoteNoVendor`; expected failure: `TestKnownAssetThatFallsWithItsFrozenRateKeepsItsPrice` (`internal/feed`)
 

@@ -1,8 +1,8 @@
 # SO211: frozen replicas outvote a quiet book after a start without history
 
-- **State:** partly fixed. Two vendors that are frozen behind 9 or more replicas each still set a firm price after a start without history, until their first book returns. [Fewer replicas no longer do](../wrong-firm-prices.md#replicas-at-a-first-start-so211). [The complete rule](../look-alike-faults.md#many-frozen-replicas-so211) was built: beside one vendor that is wrong from the start, it left 0% of the results firm instead of 72.7%.
+- **State:** partly fixed. Two vendors that are frozen behind 9 or more replicas each still set a firm price after a start without history. [Fewer replicas no longer do](../wrong-firm-prices.md#replicas-at-a-first-start-so211). [The complete rule](../look-alike-faults.md#many-frozen-replicas-so211) was built: beside one vendor that is wrong from the start, it left 0% of the results firm instead of 72.7%.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestManyFrozenReplicasSetNoPriceOnceTheFirstHasRepeated`, `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks`, and the expected failure `TestKnownManyFrozenReplicasEqualTwoActiveVendors` (`internal/feed`)
+- **Test:** `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestOutlierAtAFirstStartIsIgnoredAfterNineBooks`, and the expected failure `TestKnownManyFrozenReplicasEqualTwoActiveVendors` (`internal/feed`)
 
 The rest of SO110: 100 for 80. Its rule applied only against a vendor with more distinct books. For its first 4 minutes, a quote now outvotes an initial dissent only with 9 books, or with exactly as many as the dissenter and no repetition. That widens SO143 to a wrong vendor that is quieter than the others.
 

@@ -80,8 +80,6 @@ func TestCodecRestoresEveryField(t *testing.T) {
 	saved.source.streamFrozenBy, saved.source.streamFrozenCount, saved.quote.checkedAt = 0, 0, 0
 	saved.quote.steps = stepHistory{confirmedSides: saved.quote.sides}
 	saved.quote.drift, saved.quote.streamRegularity, saved.quote.previousValidAt = driftMeter{}, regularity{}, 0
-	// Format 4 has no field for these, so a restart must observe a cycle of replicas again.
-	saved.quote.firstFingerprint, saved.quote.cycledAt = 0, 0
 	for index := range saved.quote.departures {
 		saved.quote.departures[index].previousValidAt = 0
 		saved.quote.departures[index].hasOrderSinceCrash = false
