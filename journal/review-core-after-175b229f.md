@@ -1,6 +1,6 @@
 # Review of the core's fixes after 175b229f
 
-A model that wrote none of these changes read those from 175b229f to 93a22bcb in `internal/`, except `internal/feed` and the relayer, and tried to break them on real processes.
+A model that wrote none of these changes read those from 175b229f to 23aeb8ff in `internal/`, except `internal/feed` and the relayer, and tried to break them on real processes.
 Up to seven networks shared four cores of a host that lost about a third of its processor time, so this review measures no speed. It found no regression, and one older bug.
 
 ## Find
@@ -9,6 +9,7 @@ Up to seven networks shared four cores of a host that lost about a third of its 
 An upstream with the hashes later replaced its first rounds. It then answered 404 for about 50 rounds before its new first round, some of which the validators served, and a range from there was empty. A restart of the gateway changed nothing.
 
 That happened in 3 of 3 runs, one of them at 175b229f, and not in the one run with the hashes. By reading, the store's leading gap keeps the round numbers of the dropped branch.
+[Its fix](bugs/CO1300-gap-keeps-numbers-of-a-dropped-branch.md) passed the same script in 2 of 2 runs.
 
 ## Verdicts
 
@@ -38,8 +39,7 @@ The fault proxy has the same seeds, timeouts and assertions, and still runs 8 ca
 
 ## Leads
 
-- A truncation to the round before a gap also deletes the handovers in that gap, which the gateway must fetch again. In one run, `/v1/handovers` was 503 until an upstream had the hashes.
+- A truncation to the round before a gap also deletes the handovers in that gap, which the gateway must fetch again. In two runs, `/v1/handovers` was 503 until an upstream had the hashes.
 - By reading, a faulty member that claims a later height can complete a current third that is never reached. The discovery then has no timeout, and the node's latest round is stale until it passes its fence.
 - The cases of 4 seeds took 49 s in sum on two loaded cores. So `make faultproxy`, with 100 seeds and two cases at once, is near Go's default timeout of 10 minutes there.
-- By reading, a validator's store can get the wrong gap of CO1300 too.
 - The second write of the reveals was not timed with many members, or with a signer on another host.
