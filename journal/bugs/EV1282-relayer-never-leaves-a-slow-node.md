@@ -9,5 +9,7 @@
 **Cause.** A step has about 10 sequential requests, and no reason to leave a node depended on their duration.
 
 **Fix.** The relayer leaves a node whose latest block has taken over a second to arrive. It ends the step there, unless the previous step has left a node too, because the others may be worse.
-Always completing that step still took 94 s in the tester's script.
 The whole step's duration is no measure, since it includes the oracle's endpoints. A node that answers only that request quickly is still not left.
+
+**What it still costs.** A step during which the node turns slow runs to its end, once. The tester's script, which had no new price after 245 s, had one after 94 s without the early end of a step, and after 89 s with it.
+By its log, the node turned slow during a step of that second run, so only the test shows the gain of the early end.
