@@ -73,25 +73,31 @@ func TestNodeThatDiscardsTransactionsDelaysOnlyOneUpdate(t *testing.T) {
 }
 
 func TestRelayerLeavesASlowNode(t *testing.T) {
-	f := newFixture(t)
-	proxy, fault := f.startProxy()
-	fault.Store(new(rpcFault(func(writer http.ResponseWriter, body string, forward func(http.ResponseWriter)) {
-		if strings.Contains(body, "eth_getBlockByNumber") {
-			f.network.AdvanceClock(2 * time.Second)
-		}
-		forward(writer)
-	})))
-	other, otherFault := f.startProxy()
-	r := f.newRelayer(useNodes(proxy, other))
-	round := f.publishRound(time.Second, "100")
-	require.ErrorContains(t, r.Step(t.Context()), "its latest block took over 1s")
-	require.Equal(t, []string{"update"}, r.settle())
-	f.requireRelayed(round)
+	for _, method := range []string{"eth_getBlockByNumber", "eth_call"} {
+		t.Run(method, func(t *testing.T) {
+			f := newFixture(t)
+			slow, slowFault := f.startProxy()
+			slowFault.Store(new(rpcFault(func(writer http.ResponseWriter, body string, forward func(http.ResponseWriter)) {
+				if strings.Contains(body, method) {
+					f.network.AdvanceClock(2 * time.Second)
+				}
+				forward(writer)
+			})))
+			other, otherFault := f.startProxy()
+			r := f.newRelayer(useNodes(slow, other))
+			require.ErrorContains(t, r.Step(t.Context()), "took over 1s")
+			round := f.publishRound(10*time.Second, "100")
+			require.Equal(t, []string{"update"}, r.settle())
+			f.requireRelayed(round)
 
-	otherFault.Store(new(rpcFault(func(http.ResponseWriter, string, func(http.ResponseWriter)) { panic(http.ErrAbortHandler) })))
-	round = f.publishRound(5*time.Second, "90")
-	require.Error(t, r.Step(t.Context()))
-	r.step() // Only the slow node is left.
-	f.mineBlock()
-	f.requireRelayed(round)
+			otherFault.Store(new(rpcFault(func(http.ResponseWriter, string, func(http.ResponseWriter)) { panic(http.ErrAbortHandler) })))
+			require.Error(t, r.Step(t.Context()))
+			require.ErrorContains(t, r.Step(t.Context()), "took over 1s", "one failure gives the slow node no step")
+			require.Error(t, r.Step(t.Context()))
+			round = f.publishRound(10*time.Second, "90")
+			r.step() // Only the slow node is left.
+			f.mineBlock()
+			f.requireRelayed(round)
+		})
+	}
 }

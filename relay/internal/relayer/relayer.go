@@ -26,8 +26,8 @@ import (
 const (
 	// maxHeadAge is the age of a node's latest block beyond which the next node is tried.
 	maxHeadAge = time.Minute
-	// maxHeadLatency is the duration of the request for that block beyond which the next node is tried. A step has about 10 requests.
-	maxHeadLatency = time.Second
+	// maxReadLatency is the duration of a read beyond which the next node is tried. A step has about 10 requests.
+	maxReadLatency = time.Second
 	// logInterval separates two warnings of one kind.
 	logInterval = time.Minute
 )
@@ -67,8 +67,10 @@ type Relayer struct {
 	metrics *metrics
 
 	nodeIndex int
-	// isRotating is set if the previous step has left its node. A slow node then completes its step, because the others may be worse.
-	isRotating bool
+	// rotationCount is the number of consecutive steps that have left their node.
+	rotationCount int
+	// isSlow is set if a read of the current step has exceeded maxReadLatency.
+	isSlow bool
 	// headNumber is that of the previous step, or nil.
 	headNumber *big.Int
 	// dueSince has the causes of the actions that are due.
@@ -117,18 +119,18 @@ func (r *Relayer) Step(ctx context.Context) error {
 	node, now := r.Nodes[r.nodeIndex], r.Oracle.Now()
 	var isSuspect bool
 	head, err := r.fetchHead(ctx, node)
-	isSlow := r.Oracle.Now().Sub(now) > maxHeadLatency
-	if err == nil && isSlow && len(r.Nodes) > 1 && !r.isRotating {
-		err = fmt.Errorf("its latest block took over %s", maxHeadLatency)
+	if r.isSlow = false; err == nil {
+		err = r.checkLatency("its latest block", now)
 	}
 	if err == nil {
 		isSuspect, err = r.relayAtHead(ctx, node, head)
 	}
 	_, isOracleError := errors.AsType[oracleError](err)
 	// A node can also fail silently: it is slow, falls behind, or does not pass transactions on.
-	r.isRotating = err != nil && !isOracleError || isSuspect || isSlow || now.Sub(time.Unix(int64(head.Time), 0)) > maxHeadAge
-	if r.isRotating {
-		r.nodeIndex = (r.nodeIndex + 1) % len(r.Nodes)
+	if err != nil && !isOracleError || isSuspect || r.isSlow || now.Sub(time.Unix(int64(head.Time), 0)) > maxHeadAge {
+		r.nodeIndex, r.rotationCount = (r.nodeIndex+1)%len(r.Nodes), r.rotationCount+1
+	} else {
+		r.rotationCount = 0
 	}
 	switch {
 	case isOracleError:
@@ -139,6 +141,15 @@ func (r *Relayer) Step(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", node.Name, err)
 	}
 	r.metrics.lastSuccess.Set(float64(now.Unix()))
+	return nil
+}
+
+// checkLatency takes a read that began at start. It ends the step at a slow node, unless the steps before it have left every node.
+func (r *Relayer) checkLatency(readName string, start time.Time) error {
+	r.isSlow = r.isSlow || r.Oracle.Now().Sub(start) > maxReadLatency
+	if r.isSlow && len(r.Nodes) > 1 && r.rotationCount < len(r.Nodes) {
+		return fmt.Errorf("%s took over %s", readName, maxReadLatency)
+	}
 	return nil
 }
 
@@ -165,8 +176,13 @@ func (r *Relayer) relayAtHead(ctx context.Context, node *ethnode.Node, head *typ
 	if err := r.loadSettings(ctx, reader); err != nil {
 		return false, err
 	}
+	start := r.Oracle.Now()
 	state, err := reader.ReadState(ctx, r.Verifier)
 	if err != nil {
+		return false, err
+	}
+	// A provider can serve the latest block from a cache.
+	if err := r.checkLatency("the verifier's state", start); err != nil {
 		return false, err
 	}
 	balance, err := r.readBalance(ctx, node, head)
