@@ -125,6 +125,8 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [EV1280](bugs/EV1280-stalled-node-stops-fee-raises.md) | A stalled fallback node stopped every further raise of the tip | fixed | `TestStalledNodeStopsNoRaiseOfTheTip` (`relay/internal/relayer`) |
 | [EV1281](bugs/EV1281-relayer-leaves-the-healthy-node.md) | The relayer returned to a node that discards transactions after every update | fixed | `TestNodeThatDiscardsTransactionsDelaysOnlyOneUpdate` (`relay/internal/relayer`) |
 | [EV1282](bugs/EV1282-relayer-never-leaves-a-slow-node.md) | The relayer never left a slow EVM node | fixed | `TestRelayerLeavesASlowNode` (`relay/internal/relayer`) |
+| [EV1320](bugs/EV1282-relayer-never-leaves-a-slow-node.md) | One error of a healthy EVM node gave a slow one a whole step | fixed | `TestRelayerLeavesASlowNode` (`relay/internal/relayer`) |
+| [EV1321](bugs/EV1282-relayer-never-leaves-a-slow-node.md) | The relayer stayed at a slow EVM node whose latest block was cached | fixed | `TestRelayerLeavesASlowNode` (`relay/internal/relayer`) |
 | [CL1121](bugs/CL1121-typescript-view-never-passes-many-handovers.md) | A TypeScript view never got a round after many handovers on a distant link | fixed | `sdk/typescript/test/many-handovers.test.ts` |
 | [CL1181](bugs/CL1181-candle-before-a-gap-is-incomplete.md) | In Go, the last candle before an unreadable round could be incomplete | fixed | `TestCandleBeforeAnUnreadableRoundIsComplete` (`client`) |
 | [CL1180](bugs/CL1180-verified-candles-at-a-gap.md) | Verified candles failed at a gap, and those before an unreadable round were incomplete | fixed | `TestCandlesBeforeAndAfterAMissingRoundAreComplete` (`client`) |
