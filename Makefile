@@ -67,7 +67,7 @@ race-feed:
 
 # The Go SDK and a gateway beside a faulty endpoint.
 faultproxy:
-	go test ./internal/faulttest/faultproxy -seeds 100 -durations
+	go test -timeout 60m ./internal/faulttest/faultproxy -seeds 100 -durations
 
 # The TypeScript SDK likewise. Needs `make typescript` first. The 15 clients of a case share one thread, and need up to 4 s of
 # a fast core. On a slower one, FAULTPROXY_FLAGS="-request-timeout 15s" scales all faults and limits.

@@ -12,4 +12,4 @@ The cause was found by reading. The test reproduces that state, and the failing 
 
 **Fix.** Only members that are not ahead count toward that third.
 
-**Cost.** A starting node that is a round behind when its handshake ends is fresh one fetch later.
+**Cost.** A starting node that is a round behind when its handshake ends is fresh one fetch later. If the third includes a faulty member that overstates its height, the node stays stale until the chain passes its own fence.
