@@ -180,6 +180,7 @@ Each file records one design decision: the problem, every option with its number
 - [Review of the fixes of handovers, the fence and dropped branches](review-handover-and-fence-fixes.md)
 - [Review of the verified candles, the views and the fixes beside them](review-candles-and-views.md)
 - [Review of the fixes of failovers and corrected clocks](review-failover-and-clocks.md)
+- [Review of the rules for slow clocks, frozen rates and cycles of caches](review-prices-after-175b229f.md)
 - [Review of the fixes in the SDKs and the relayer after 175b229f](review-clients-after-175b229f.md)
 - [Review of the core's fixes after 175b229f](review-core-after-175b229f.md)
 
