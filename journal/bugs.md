@@ -46,6 +46,7 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [SO213](bugs/SO213-flicker-of-both-sides.md) | a wide book whose sides both flicker unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerOfBothSidesUnpricesQuietBooks` (`internal/feed`) |
 | [SO272](bugs/SO272-return-after-a-step-unprices-quiet-books.md) | a wide book that returns after a step unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks` (`internal/feed`) |
 | [SO274](bugs/SO274-flicker-near-the-price-unprices-quiet-books.md) | a flicker near the price unprices quiet books | open. The report has bounds around the market, but is not firm. | `TestKnownFlickerNearThePriceUnpricesQuietBooks` (`internal/feed`) |
+| [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | partly fixed. It remains if the market reverses three times within the hidden lag (SO1314). A fix is left to try. | `TestSlowClockHidesNoLagFromAVendorWithoutTimestamps`, `TestHandshakeOfAStreamShowsTheClockOfItsServer`; expected failure: `TestKnownReversalsWithinAHiddenLagLeaveTheOldPriceFirm` (`internal/feed`) |
 | [SO1310](bugs/SO1310-quiet-rate-unprices-busy-books.md) | A quiet stablecoin book lets one wrong vendor remove firm prices | open. It is the cost of the fix of KE7, whose run has the same input. | The expected failure `TestKnownQuietRateLetsOneWrongVendorUnpriceBusyBooks` (`internal/feed`) |
 | [SO280](bugs/SO280-fewer-firm-reports.md) | Fewer reports are firm than under the vote | open. One validator has 83% firm reports instead of 87% with three healthy vendors, and 96.7% instead of 97.9% with five. | `TestHealthyPairsArePricedAtRealUpdateRates` (`internal/feed`), with expected failures |
 | [SO283](bugs/SO283-one-member-ages-the-bounds.md) | One member could age the certified bounds | partly fixed. One faulty member can raise the evidence age up to 4 minutes, which refuses a price to a reader that asks for less. | `TestFaultyMembersCannotAgeBoundsBeyondAFirmPrice` (`chain`); expected failure: `TestKnownOneMemberAgesRecentBounds` (`chain`) |
@@ -113,7 +114,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 |---|---|---|---|
 | [CO1300](bugs/CO1300-gap-keeps-numbers-of-a-dropped-branch.md) | A gap kept the round numbers of a dropped branch | fixed | `TestGapFollowsTheReplacementOfTheRoundAfterIt` (`internal/store`) |
 | [SO1313](bugs/SO1313-noise-without-a-date-header.md) | A noisy stream without a `Date` header removed firm prices in a trend | fixed | `TestNoisyVendorWithoutADateHeaderLeavesBusyBooksPriced` (`internal/feed`) |
-| [KE6](bugs/KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | fixed | `TestSlowClockHidesNoLagFromAVendorWithoutTimestamps`, `TestHandshakeOfAStreamShowsTheClockOfItsServer` (`internal/feed`) |
 | [CO1271](bugs/CO1271-store-below-a-pruned-checkpoint.md) | A node whose rounds ended before its checkpoint never caught up once no peer had that round | fixed | `TestNeededMemberPassesACheckpointThatNoMemberHas` (`internal/node`) |
 | [CO1240](bugs/CO1240-failing-views-exceed-the-frame-rate.md) | Honest members exceeded the frame rate at 250 ms, and closed their connections | fixed | `TestFailingViewsStayWithinTheFrameRateOfAShortPeriod` (`internal/protocol/scenarios/load`) |
 | [CO1270](bugs/CO1270-lagging-upstream-counts-as-failed.md) | A gateway reported healthy upstreams as unavailable | fixed | `TestUpstreamThatLacksTheRoundOfATranscriptHasNotFailed` (`internal/gateway`) |

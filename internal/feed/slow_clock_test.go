@@ -10,7 +10,9 @@ import (
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/market/markettest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const slowClockSampleAt = 2 * time.Minute
@@ -52,6 +54,27 @@ func TestSlowClockHidesNoLagFromAVendorWithoutTimestamps(t *testing.T) {
 			}
 		}
 	}
+}
+
+// KE6. The market falls, and then reverses every 2 s within the hidden lag, so the right vendor looks erratic.
+func TestKnownReversalsWithinAHiddenLagLeaveTheOldPriceFirm(t *testing.T) {
+	const lag, fallAt = 15 * time.Second, slowClockSampleAt - 13*time.Second
+	getPrice := func(elapsed time.Duration) float64 {
+		if elapsed < fallAt {
+			return 100
+		}
+		return 90 - 2*float64((elapsed-fallAt)/(2*time.Second)%2)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		late := newLateStream(getPrice, lag, lag)
+		s := startScriptedTest(t, late, late, newTrackingVendor(getPrice, getBusyOrderTime))
+		var violation error
+		if price := s.sampleUntil(slowClockSampleAt); price != chain.NoPrice {
+			requirePrice(t, 100, price)
+			violation = fmt.Errorf("the price is %s, and the market is at %v", price, getPrice(slowClockSampleAt))
+		}
+		knownbug.ExpectFailure(t, "KE6", violation)
+	})
 }
 
 // The third vendor turns wrong 10 s before the sample.

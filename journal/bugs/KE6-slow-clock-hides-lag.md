@@ -1,8 +1,12 @@
 # KE6: a slow clock hides the lag of two streams
 
-- **State:** fixed. The `Date` header of a vendor without timestamps now exposes the lag, and without that header the bounds cover both runs. [The design](../look-alike-faults.md#a-slow-clock-hides-the-lag-of-two-streams-ke6) has the costs and the limits. The account below precedes that fix.
+- **State:** partly fixed. The `Date` header of a vendor without timestamps now exposes the lag, and without that header the bounds cover both runs. [The design](../look-alike-faults.md#a-slow-clock-hides-the-lag-of-two-streams-ke6) has the costs and the limits. The account below precedes that fix.
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestSlowClockHidesNoLagFromAVendorWithoutTimestamps`, `TestHandshakeOfAStreamShowsTheClockOfItsServer`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`)
+
+**What remains (SO1314).** Three reversals of the market within the hidden lag make the right vendor look erratic, and the old price is then firm. On real programs, 4 of 17 rounds were wrong, against 8 before the fix.
+`TestKnownReversalsWithinAHiddenLagLeaveTheOldPriceFirm` shows it. The first fix covered this case, but let a noisy stream remove every firm price ([SO1313](SO1313-noise-without-a-date-header.md)).
+Judging the reversals by the shifted date only where a `Date` header is known would probably fix both. There was no time to build that.
 
 Timestamps that stepped ahead were ignored, although a recovery looks the same. They now count, which widens KE21. A supporter is also dated by the clock of the dissenter; that rule has no test of its own.
 
