@@ -57,6 +57,7 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [KN1](bugs/KN1-old-disks-with-slow-clocks.md) | A quorum that starts from old disks with slow clocks signs a round again | partly fixed. A reachable gateway or non-member now prevents it. Without one, an unreviewed proof says that no rule keeps both Agreement and Deadline | `TestGatewayKeepsOldDisksWithSlowClocksFromSigningARoundAgain` (`internal/protocol/replica`), and the expected failure `TestKnownOldDisksWithSlowClocksSignARoundAgain` (`internal/protocol/scenarios/recovery`) |
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | partly fixed. It remains at the first start after an upgrade from 0.3.0, and after several lost logs within 34 s | expected failure: `TestKnownSecondPowerLossWithALostLogNeedsTheOperator` (`internal/protocol/scenarios/recovery`); `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`) |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check shares bans and `min_interval` with the running feed, except at a currency vendor whose polls leave no gap. | `TestProbeSharesTheMinIntervalOfTheRunningFeed`, and the expected failure `TestKnownProbeWithItsOwnSymbolsExceedsMinIntervalAtAShortPeriod` (`internal/feed`) |
+| [EV1282](bugs/EV1282-relayer-never-leaves-a-slow-node.md) | The relayer never left a slow EVM node | partly fixed. Only the first two reads of a step are timed | `TestRelayerLeavesASlowNode`; expected failure: `TestKnownRelayerStaysAtANodeThatIsSlowOnlyInLaterRequests` (`relay/internal/relayer`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
 | [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. It remains if the asset falls with the stablecoin, so that the derived books hardly move, and after a later start without history. The complete rule was built, and failed. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`), `TestBusyBooksThatFollowTwoFrozenRatesOutvoteNoVendor` (`internal/feed`); expected failure: `TestKnownAssetThatFallsWithItsFrozenRateKeepsItsPrice` (`internal/feed`) |
 | [KE13](bugs/KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | partly fixed. It remains if every upstream lags and misreports the members' clock. The deleted wait of 30 s after each start closed that case. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestWipedGatewayServesALaggingUpstreamAsStale` (`internal/gateway`); expected failure: `TestKnownWipedGatewayTrustsAnUpstreamThatLagsAsMuchAsItsClock` (`internal/gateway`) |
@@ -124,7 +125,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [CL1190](bugs/CL1190-candle-searches-a-certificate-twice.md) | A verified candle at the base of a restart took 11 s beside a slow endpoint | fixed | `TestGoSDKBesideAFaultyEndpoint` (`internal/faulttest/faultproxy`), with the seeds of `make faultproxy` |
 | [EV1280](bugs/EV1280-stalled-node-stops-fee-raises.md) | A stalled fallback node stopped every further raise of the tip | fixed | `TestStalledNodeStopsNoRaiseOfTheTip` (`relay/internal/relayer`) |
 | [EV1281](bugs/EV1281-relayer-leaves-the-healthy-node.md) | The relayer returned to a node that discards transactions after every update | fixed | `TestNodeThatDiscardsTransactionsDelaysOnlyOneUpdate` (`relay/internal/relayer`) |
-| [EV1282](bugs/EV1282-relayer-never-leaves-a-slow-node.md) | The relayer never left a slow EVM node | fixed | `TestRelayerLeavesASlowNode` (`relay/internal/relayer`) |
 | [EV1320](bugs/EV1282-relayer-never-leaves-a-slow-node.md) | One error of a healthy EVM node gave a slow one a whole step | fixed | `TestRelayerLeavesASlowNode` (`relay/internal/relayer`) |
 | [EV1321](bugs/EV1282-relayer-never-leaves-a-slow-node.md) | The relayer stayed at a slow EVM node whose latest block was cached | fixed | `TestRelayerLeavesASlowNode` (`relay/internal/relayer`) |
 | [CL1121](bugs/CL1121-typescript-view-never-passes-many-handovers.md) | A TypeScript view never got a round after many handovers on a distant link | fixed | `sdk/typescript/test/many-handovers.test.ts` |

@@ -1,6 +1,6 @@
 # EV1282: the relayer never left a slow EVM node
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** an independent tester (a model), on real processes
 - **Test:** `TestRelayerLeavesASlowNode` (`relay/internal/relayer`)
 

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 	"github.com/pico-markets/oracle/relay/internal/relayer"
 )
 
@@ -100,4 +102,31 @@ func TestRelayerLeavesASlowNode(t *testing.T) {
 			f.requireRelayed(round)
 		})
 	}
+}
+
+// EV1282. Only the first two reads of a step are timed.
+func TestKnownRelayerStaysAtANodeThatIsSlowOnlyInLaterRequests(t *testing.T) {
+	f := newFixture(t)
+	slow, slowFault := f.startProxy()
+	var slowRequestCount atomic.Int64
+	slowFault.Store(new(rpcFault(func(writer http.ResponseWriter, body string, forward func(http.ResponseWriter)) {
+		if strings.Contains(body, "eth_sendRawTransaction") {
+			slowRequestCount.Add(1)
+			f.network.AdvanceClock(2 * time.Second)
+		}
+		forward(writer)
+	})))
+	other, _ := f.startProxy()
+	r := f.newRelayer(useNodes(slow, other))
+	for _, price := range []string{"100", "90"} {
+		round := f.publishRound(10*time.Second, price)
+		r.settle()
+		f.requireRelayed(round)
+	}
+
+	var violation error
+	if count := slowRequestCount.Load(); count > 1 {
+		violation = fmt.Errorf("the slow node got %d transactions", count)
+	}
+	knownbug.ExpectFailure(t, "EV1282", violation)
 }
