@@ -143,6 +143,8 @@ Each file records one design decision: the problem, every option with its number
 
 - [Model-made trial of the manual](manual-trial.md)
 - [The first fixes after 0.3.0](fixes-after-0.3.0.md)
+- [Bugs after 175b229f, and the final check](bugs-after-175b229f.md)
+- [Independent tests at 175b229f](tests-at-175b229f.md)
 - [Bugs after c5555e60](bugs-after-c5555e60.md)
 - [Speed and limits after 0.3.0](speed-after-0.3.0.md)
 - [Independent test of the core at c5555e60](test-of-the-core-at-c5555e60.md)

@@ -95,3 +95,8 @@ At 175b229f, the job failed on a host that lost 10% to 53% of its processor time
 All 14 rounds were published, with no wrong price, wrong bound or wrongful liquidation, but two rounds each lacked the estimate of one pair, which violates `inclusion`. The price age was 2,042 ms at the median, and 9,043 ms at p99.
 
 **Question.** Does the job pass on 32 cores that run nothing else? One such machine answers that.
+
+It does. At 6f7fced9, on 32 AMD EPYC cores, the run passed with no violation. The price age was 273 ms at the median and 552 ms at p99, and a validator used 815 ms of processor time per round.
+Of 580,111 liquidations, none was wrongful. It missed 11,956, and none of those was insolvent by over 200 bps. That is one run.
+
+An attempt before it failed in the lab's setup, with "address already in use" at the upgrade. That machine drew its ephemeral ports from 16384 to 32767, where the lab reserves its own. The second run had Linux's default range.
