@@ -129,6 +129,7 @@ Each file records one design decision: the problem, every option with its number
 - [Has a fixed bug returned?](reproductions.md)
 - [One recorder and one checker for the lab and `oracle-check`](one-checker.md)
 - [120 validators on separate machines](separate-machines.md)
+- [The final recorded check at full size](final-recorded-check.md)
 - [Where the time goes](time-table.md)
 - [Limits on machines](limits-on-machines.md)
 - [The main job on real processes](main-job.md)
