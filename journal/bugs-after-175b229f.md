@@ -26,7 +26,7 @@ The main job's 12% more processor time is still untraced. [The list of bugs](bug
 
 | Bug | Cost | Check on real programs |
 |---|---|---|
-| CO1260, a halt beside repaired members | The first round that needs such a member fails 16 views | The tester's case, with 22 members |
+| CO1260, a halt beside repaired members | The first round that needs such a member fails 16 views, so a few rounds of 1 s are still late or skipped | The tester's case, with 22 and 120 members |
 | CO1271, a halt behind a pruned checkpoint | A faulty peer can prevent the comparison with the checkpoint's round | Script and reviewer |
 | CO1173, a launch with standbys | A standby discloses its active node's address | Script and reviewer |
 | CO1171, a round without reveals | One more write at a separate signer: 1 ms at 400 pairs, and 5 ms at 4,000 | Script and reviewer |
@@ -48,7 +48,7 @@ The `replaced-tests-*.md` files and [the audit](audit-of-tests-and-promises.md) 
 
 | Test | Change | Checked by |
 |---|---|---|
-| The expected failures of CO1171, KE6, KE7 and KN10 | They became regression tests, and what remains of each bug has a new expected failure | The reviewers. The new ones of KE6, EV1282 and CO1194 had no second reader |
+| The expected failures of CO1171, KE6, KE7 and KN10 | They became regression tests, and what remains of each bug has a new expected failure | The reviewers. The new ones of KE6, EV1282, CO1194 and CO1260 had no second reader |
 | The feed's test transport | It sends a `Date` header, which **loosens** `TestOneFaultyVendorDoesNotMoveTheReport` | The reviewer of the prices |
 | `TestCandlesBeforeAndAfterAMissingRoundAreComplete` | Its mock also refuses a page of one round | The reviewer of the clients |
 | `TestRelayerLeavesASlowNode` | It covers a second request | A second model, by reading |
@@ -61,7 +61,7 @@ The product's code is that of 94e7f363. Later commits change only tests and docu
 
 | Check | Result |
 |---|---|
-| Each promise, with 120 validators on separate machines | [Its own file](final-recorded-check.md) |
+| Each promise, with 120 validators on separate machines | No fork, lost round, wrong price or panic, also after two power losses of every machine. Deadlines, inclusion and the priced share had violations, of which several are not traced. [Its own file](final-recorded-check.md) has each promise |
 | An upgrade in place of a loaded network of 0.3.0, with crashes, handovers, and readers of both releases | 398,469 checks without a violation. Of those, 380,360 compare one price, 2,019 that a served round is still served, and 1,167 that an answer is unchanged |
 | The README's commands, from a fresh clone | All 13 checks pass. They omit its test command |
 | [The main job](main-job.md#after-175b229f) | It passes on an idle machine at 6f7fced9. At 175b229f it violated `inclusion` twice on an overloaded one |

@@ -58,6 +58,7 @@ KN31 to KN36 are [weak tests](loosened-tests.md#weak-tests-of-030-that-remain), 
 | [SC6](bugs/SC6-log-lost-in-a-power-loss.md) | A member that loses its log in a power loss of all stays out for 34 s, and a halt in that time needs its operator | partly fixed. It remains at the first start after an upgrade from 0.3.0, and after several lost logs within 34 s | expected failure: `TestKnownSecondPowerLossWithALostLogNeedsTheOperator` (`internal/protocol/scenarios/recovery`); `TestMemberThatLosesItsLogInAPowerLossCountsAgainBeforeTheHorizon` (`internal/protocol/scenarios/recovery`), `TestAnswersBoundEveryLostSignatureUnderTheAssumptions` (`internal/protocol/signing`) |
 | [SO707](bugs/SO707-listing-check-ignores-limits.md) | The automatic check of a listing ignored a vendor's limits | partly fixed. The check shares bans and `min_interval` with the running feed, except at a currency vendor whose polls leave no gap. | `TestProbeSharesTheMinIntervalOfTheRunningFeed`, and the expected failure `TestKnownProbeWithItsOwnSymbolsExceedsMinIntervalAtAShortPeriod` (`internal/feed`) |
 | [EV1282](bugs/EV1282-relayer-never-leaves-a-slow-node.md) | The relayer never left a slow EVM node | partly fixed. Only the first two reads of a step are timed | `TestRelayerLeavesASlowNode`; expected failure: `TestKnownRelayerStaysAtANodeThatIsSlowOnlyInLaterRequests` (`relay/internal/relayer`) |
+| [CO1260](bugs/CO1260-repaired-members-stay-excluded.md) | Repaired members stayed excluded, so a later attack halted the chain | partly fixed. The halt is gone, but the attack's first rounds are late | `TestRepairedMemberCountsAgainWhileViewsKeepFailing`; expected failure: `TestKnownFirstRoundThatNeedsARepairedMemberIsLate` (`internal/protocol/scenarios/voting`) |
 | [CO1194](bugs/CO1194-slow-jump-behind-a-pruned-restart.md) | A member behind a restart that every peer has pruned takes 15 s to catch up | open | expected failure: `TestKnownMemberBehindAPrunedRestartMissesARound` (`internal/protocol/scenarios/sync`) |
 | [KN27](bugs/KN27-rounds-next-to-a-restart.md) | The two rounds next to a restart settle no order | partly fixed. `provePriceAfter` refuses a restart's base, and times up to the restart's sample time. | `TestKnownCertifiedBaseSettlesNoOrderAfterItsRestart` (`relay/internal/contract`) |
 | [KE7](bugs/KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. It remains if the asset falls with the stablecoin, so that the derived books hardly move, and after a later start without history. The complete rule was built, and failed. | `TestLastVendorOfARateDoesNotConfirmItWithItsDirectQuote`, `TestContinuedRateAgesAndExpiresWithItsLastAgreement`, `TestFaultsThatResembleAHealthyMarketSetNoWrongPrice` (`internal/feed`), `TestBusyBooksThatFollowTwoFrozenRatesOutvoteNoVendor` (`internal/feed`); expected failure: `TestKnownAssetThatFallsWithItsFrozenRateKeepsItsPrice` (`internal/feed`) |
@@ -159,7 +160,6 @@ Each of these looks exactly like a run without the fault, and is stated in [the 
 | [HI1193](bugs/HI1193-fresh-before-the-rounds-of-a-current-third.md) | A validator on an old snapshot served an old round as fresh while it fetched the later ones | fixed | `TestCurrentThirdEndsTheDiscoveryOnlyOnceItsRoundsAreStored` (`internal/protocol/replica`) |
 | [OP1291](bugs/OP1291-backup-copies-temporary-files.md) | The documented backup of the history failed while a member proposed a change | fixed | None. It was a race in a command of the manual |
 | [OP1292](bugs/OP1292-withheld-file-shows-no-connections.md) | After the approval of a listing's file, the status called every member disconnected | fixed | `TestReplicaWithoutDocumentsReportsNoMissingMember` (`internal/home/admin`) |
-| [CO1260](bugs/CO1260-repaired-members-stay-excluded.md) | Repaired members stayed excluded, so a later attack halted the chain | fixed | `TestRepairedMemberCountsAgainWhileViewsKeepFailing` (`internal/protocol/scenarios/voting`) |
 | [OP1191](bugs/OP1191-doctor-ignores-damaged-decisions.md) | `doctor` passed a home whose damaged decisions prevent a start | fixed | `TestTruncatedDecisionsFailTheHome` (`internal/cli/doctor`) |
 | [OP1192](bugs/OP1192-command-of-another-release.md) | A committee command beside a validator of 0.3.0 said only "404 page not found" | fixed | `TestMissingRouteNamesTheOtherRelease` (`internal/home/admin`) |
 | [OP1140](bugs/OP1140-backup-forgets-a-revocation.md) | A restored backup approved a listing that the operator had revoked | fixed | `TestRevocationOfAListingOutlastsTheDecisionFile` (`internal/proposals`) |

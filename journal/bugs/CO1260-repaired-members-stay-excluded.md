@@ -1,6 +1,6 @@
 # CO1260: repaired members stayed excluded, so a later attack halted the chain
 
-- **State:** fixed
+- **State:** partly fixed. The halt is gone, but the first rounds of such an attack miss a deadline of 5 s
 - **Found by:** a model that recorded 120 validators on separate machines
 - **Test:** `TestRepairedMemberCountsAgainWhileViewsKeepFailing` (`internal/protocol/scenarios/voting`)
 
@@ -19,3 +19,4 @@ A second run lost 26 of 31 rounds, and one height had 39 failed views. Without t
 | Forget them after 16 views | Chosen |
 
 **Cost.** The first round that needs a repaired member still fails 16 views, which took about 0.35 s each between regions, so it can miss its deadline. After each 16 views, faulty members cost one more search for invalid shares.
+With 120 members at 1 s, the case then missed 4 of 31 deadlines instead of 26. `TestKnownFirstRoundThatNeedsARepairedMemberIsLate` is the expected failure.

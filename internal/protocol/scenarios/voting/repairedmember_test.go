@@ -10,6 +10,7 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/scenarios"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // faultySigner returns shares of another message while isFaulty returns true.
@@ -27,11 +28,10 @@ func (s faultySigner) SignShare(message []byte) chain.Share {
 
 // Node 2 sends invalid votes in round 1, and is honest afterwards. From round 3 on, node 3 only helps to nullify each view,
 // so the quorum needs node 2, and no view stalls.
-func TestRepairedMemberCountsAgainWhileViewsKeepFailing(t *testing.T) {
-	t.Parallel()
+func runAttackAfterRepair(t *testing.T, delay time.Duration) *sim.Result {
 	const repairedNode, attackingNode, firstAttackedHeight = 2, 3, 5
 	config, s := scenarios.NewAttack(4, 1)
-	config.GetDelay, config.Liveness, config.Rounds = sim.NewUniformDelay(uniformDelay), sim.LivenessNone, 5
+	config.GetDelay, config.Liveness, config.Rounds = sim.NewUniformDelay(delay), sim.LivenessNone, 5
 	config.WrapSigner = func(node int, signer chain.Signer) chain.Signer {
 		return faultySigner{signer, func() bool { return node == repairedNode && s.Now() < 2*config.Period }}
 	}
@@ -57,12 +57,24 @@ func TestRepairedMemberCountsAgainWhileViewsKeepFailing(t *testing.T) {
 			}
 		})
 	}
+	return scenarios.RunAttack(t, config)
+}
 
-	result := scenarios.RunAttack(t, config)
-	for round := uint64(1); round < config.Rounds; round++ {
+func TestRepairedMemberCountsAgainWhileViewsKeepFailing(t *testing.T) {
+	t.Parallel()
+	result := runAttackAfterRepair(t, uniformDelay)
+	for round := uint64(1); round <= 4; round++ {
 		published := result.FindRound(round)
 		require.NotNil(t, published, "round %d", round)
 		require.Less(t, scenarios.GetPriceAge(published), 10*time.Second, "round %d", round)
 	}
 	require.NotZero(t, result.FindRound(3).SealView, "the attack must fail a view")
+}
+
+// With these delays, the 16 views take about as long as those of 120 members did. The limit is the deadline of periods up to 5 s.
+func TestKnownFirstRoundThatNeedsARepairedMemberIsLate(t *testing.T) {
+	t.Parallel()
+	age := scenarios.GetPriceAge(runAttackAfterRepair(t, 250*time.Millisecond).FindRound(3))
+	knownbug.ExpectFailure(t, "CO1260", scenarios.CheckDuration("the price age", age, chain.MinDeadline))
+	knownbug.ExpectAtMost(t, "CO1260", "the price age", age, 10*time.Second)
 }
