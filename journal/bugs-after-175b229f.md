@@ -67,9 +67,10 @@ The product's code is that of 94e7f363. Later commits change only tests and docu
 | [The main job](main-job.md#after-175b229f) | It passes on an idle machine at 6f7fced9. At 175b229f it violated `inclusion` twice on an overloaded one |
 | The 93 reproductions of earlier releases | 84 passed on a saturated machine, and the other 9 in a second run. Seven of those had failed in their setup, one exceeded a limit of 0.15 s, and one got a longer, complete page from its cache than from the gateway, which is not traced |
 | The 113 reproductions of the bugs of 0.3.0, at 175b229f to 6f7fced9 | 106 pass, some in a second run. The table below has the others |
-| New seeds of the simulator, with retentions, at 6f7fced9 | 4,000 instead of the planned 20,000. One fails (CO1194) |
+| New seeds of the simulator, with retentions | 4,000 at 6f7fced9 and 16,000 at 94e7f363. Two violate `inclusion` (CO1194) |
 | Repetition of the 61 changed tests | No failure in 9,183 runs |
 | The same under the race detector | 1,184 runs. Two tests of the fault proxy failed all three of their runs by timeouts, without a data race. CI does not run them under the detector |
+| `.ci/run` from a fresh clone, at 058dde2d | It passes in 41 minutes. The runs on two cores that are described below overlapped its later stages |
 | The README's test command on two cores | **No complete run passed.** See below |
 
 | Reproduction | Result |
@@ -86,3 +87,6 @@ The host took over a third of those cores' time, and other jobs ran on them brie
 - `TestDiskFaultsOnAnyShareOfTheMembersContradictNoAnswer` read only stale rounds, 4.5 s old, beside the store's tests.
 - In `TestStandbyTakesOver`, a member's reports stayed uncounted.
 - In `TestDelegatedListingFailoverAndKeyRemovalLoseNoRound`, a node was a standby when the test expected it to be active, after stalls of up to 645 ms.
+
+The first then passed on two cores. The other two failed again while CI kept the machine at a load of 55 to 110, and the host took about 30%.
+Once the host took nothing, both passed twice on two cores, and so did all of `test/operations`. So those two need cores that they do not share, and remain a risk on a starved host.
